@@ -34,6 +34,7 @@ struct Channel {
   std::uint64_t next_packet_number = 1;
   std::uint64_t peer_connection_id = 0;
   Address address;
+  /// The cluster key that the peer has last proven.
   KeyId key_id = kInsecureKeyId;
   std::uint32_t max_message_bytes = 0;
   /// The limit that the handshake set for both directions.
@@ -45,10 +46,8 @@ struct Channel {
   std::uint16_t reply_datagram_limit = 0;
   std::uint8_t thread_index = 0;
   bool uses_gso = true;
-  /// For a client: the server has kFingerprintFeature.
-  bool sends_fingerprints : 1 = false;
-  /// For a client: the server has kYieldFeature.
-  bool has_yield_feature : 1 = false;
+  /// ClientHeader::kKeyOfferParityFlag or zero, as in the packet of the latest KeyOfferFrame.
+  std::uint8_t key_offer_parity = 0;
   LocalAddress local_address;
 
   /// Applies the result of the handshake.

@@ -51,7 +51,6 @@ bool CoreContext::accept_packet(const Channel& channel, std::uint64_t packet_num
 }
 
 bool CoreContext::verify_control(ByteView datagram, std::size_t body_bytes) {
-  // A longer body is accepted, so that a later protocol version can append fields to its HELLO.
   if (datagram.size() < body_bytes + kControlTagBytes) {
     ++statistics.datagrams_malformed;
     return false;

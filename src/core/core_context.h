@@ -18,6 +18,7 @@
 #include "util/entropy.h"
 #include "util/exception_text.h"
 #include "util/fork_detector.h"
+#include "wire/handshake_parameters.h"
 
 namespace crpc::detail {
 
@@ -52,10 +53,17 @@ class CoreContext {
     return verify_control(datagram, sizeof(Body)) ? read_layout<Body>(datagram) : nullptr;
   }
 
+  /// Sends `message` with its tag under the key that its ControlHeader names.
+  void send_control(const LocalAddress& source, const Address& destination, ByteView message) {
+    writer.write_control(source, destination, message,
+                         key_ring.compute_tag(read_layout<ControlHeader>(message)->key_id, message));
+  }
+  /// `body` is a Hello, Welcome or Notice.
   template <class Body>
-  void send_control(const LocalAddress& source, const Address& destination, const Body& body) {
-    const ByteView bytes = get_layout_bytes(body);
-    writer.write_control(source, destination, bytes, key_ring.compute_tag(body.header.key_id, bytes));
+  void send_handshake_message(const LocalAddress& source, const Address& destination, const Body& body,
+                              const HandshakeParameters& parameters) {
+    const ControlMessage message = encode_handshake_message(get_layout_bytes(body), parameters);
+    send_control(source, destination, {message.data(), message.size()});
   }
 
   /// Runs application code. An exception is logged, because it must not unwind through the core.

@@ -7,6 +7,7 @@
 namespace crpc::detail {
 
 using Nonce = std::array<std::byte, 16>;
+using PresharedKey = std::array<std::byte, 32>;
 using TrafficKey = std::array<std::byte, 16>;
 
 /// A public identifier derived from a cluster key. Only insecure mode uses kInsecureKeyId.
@@ -27,15 +28,5 @@ struct ConnectionKeys {
   std::uint32_t receive_hint = 0;
 };
 static_assert(sizeof(ConnectionKeys) == 40);
-
-/// Only the two ends of a connection know it, so a client can prove to a third party that the connection
-/// was its own. The third party stores only the ResolutionDigest.
-using ResolutionSecret = std::array<std::byte, 16>;
-using ResolutionDigest = std::array<std::byte, 16>;
-
-/// Returns the same value on both ends, for the whole life of the connection; `role` is the owner of `keys`.
-/// It costs one SHA-256, so a connection does not store it. Call it before PacketProtector::erase_keys.
-ResolutionSecret export_resolution_secret(const ConnectionKeys& keys, Role role);
-ResolutionDigest hash_resolution_secret(const ResolutionSecret& secret);
 
 }  // namespace crpc::detail

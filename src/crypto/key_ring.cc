@@ -5,55 +5,59 @@
 #include <openssl/crypto.h>
 
 #include <algorithm>
-#include <bit>
-#include <iterator>
 #include <map>
 #include <vector>
 
 #include "crpc/statistics_table.h"
 #include "crypto/constant_time.h"
 #include "crypto/crc32c.h"
+#include "crypto/noise_handshake.h"
 #include "crypto/openssl.h"
 
 namespace crpc::detail {
 namespace {
 
+/// The key id and the control key are the same in every protocol version, so that peers of different versions
+/// can authenticate the NOTICE that says so.
 constexpr std::string_view kClusterKeyLabel = "crpc v1 cluster key";
+constexpr std::string_view kPresharedKeyLabel = "crpc v3 preshared key";
 
-/// The HKDF output of a cluster key.
+/// The HKDF output for kClusterKeyLabel.
 struct ClusterSecrets {
   Hmac::Digest control_key;
-  Hmac::Digest traffic_secret;
+  Hmac::Digest unused;
   std::uint32_t little_endian_id;
 };
 static_assert(sizeof(ClusterSecrets) == 68);
 
-/// The HMAC input of the first block of HKDF-Expand, whose `info` is the two nonces. One block holds both
-/// traffic keys.
-struct ExpandInput {
-  Nonce client_nonce;
-  Nonce server_nonce;
-  std::byte block_number{1};
-};
-
-struct TrafficKeys {
-  TrafficKey client_to_server;
-  TrafficKey server_to_client;
-};
+/// The label starts with no datagram type, so the tag of a control datagram is never a proof.
+ControlTag compute_proof_tag(Hmac& control, Role prover, const TrafficKey& prover_key,
+                             const TrafficKey& verifier_key) {
+  const std::string_view label = prover == Role::kClient ? "crpc client key proof" : "crpc server key proof";
+  ControlTag tag;
+  std::copy_n(control.compute_digest({as_bytes(label), prover_key, verifier_key}).begin(), tag.size(),
+              tag.begin());
+  return tag;
+}
 
 }  // namespace
 
 struct KeyRing::State {
   struct Contexts {
     Hmac control;
-    Hmac traffic;
+    PresharedKey preshared_key{};
   };
+
+  ~State() {
+    for (Contexts& key : contexts) OPENSSL_cleanse(key.preshared_key.data(), key.preshared_key.size());
+  }
 
   /// Appends the contexts of `key` and returns its id.
   KeyId add_contexts(const ClusterKey& key) {
     ClusterSecrets secrets{};
     derive_hkdf(key.bytes, as_bytes(kClusterKeyLabel), std::as_writable_bytes(std::span(&secrets, 1)));
-    contexts.push_back({Hmac(secrets.control_key), Hmac(secrets.traffic_secret)});
+    contexts.push_back({Hmac(secrets.control_key)});
+    derive_hkdf(key.bytes, as_bytes(kPresharedKeyLabel), contexts.back().preshared_key);
     const KeyId id = std::max(le32toh(secrets.little_endian_id), kInsecureKeyId + 1);
     OPENSSL_cleanse(&secrets, sizeof(secrets));
     return id;
@@ -71,6 +75,8 @@ struct KeyRing::State {
 };
 
 KeyRing::KeyRing(const Credentials& credentials) : state_(std::make_unique<State>()) {
+  // OpenSSL loads an algorithm at its first use. That delays, or fails, the setup instead of the first call.
+  [[maybe_unused]] static const bool is_loaded = NoiseHandshake({}, {}).write_message({}).has_value();
   if (credentials.is_insecure()) {
     state_->add_contexts(ClusterKey{});
     state_->ids.push_back(kInsecureKeyId);
@@ -88,7 +94,6 @@ KeyRing::KeyRing(const Credentials& credentials) : state_(std::make_unique<State
     }
     state_->ids.push_back(id);
     state_->names.push_back(intern_text(key->name));
-    if (!key->name.empty()) ++named_key_count_;
   }
 }
 
@@ -103,6 +108,10 @@ KeyRing::~KeyRing() = default;
 
 std::span<const KeyId> KeyRing::get_key_ids() const { return state_->ids; }
 
+std::span<const KeyId> KeyRing::get_offered_key_ids() const {
+  return get_key_ids().first(std::min(state_->ids.size(), kMaxOfferedKeys));
+}
+
 bool KeyRing::has_key(KeyId id) const { return std::ranges::find(state_->ids, id) != state_->ids.end(); }
 
 std::string_view KeyRing::get_name(KeyId id) const {
@@ -116,21 +125,12 @@ std::optional<std::string_view> KeyRing::find_last_name(KeyId id) const {
   return entry != state_->earlier_names.end() ? std::optional(entry->second) : std::nullopt;
 }
 
-bool KeyRing::has_same_names(const KeyRing& other) const {
-  const auto list_names = [](const KeyRing& ring) {
-    std::vector<std::string_view> names;
-    std::ranges::unique_copy(ring.state_->names, std::back_inserter(names));
-    return names;
-  };
-  return list_names(*this) == list_names(other);
-}
-
 ControlTag KeyRing::compute_tag(KeyId id, ByteView message) const {
   ControlTag tag{};
   if (id == kInsecureKeyId) {
     std::ranges::copy(compute_crc32c({message}), tag.begin());
   } else {
-    std::copy_n(state_->get_contexts(id).control.compute_digest(message).begin(), tag.size(), tag.begin());
+    std::copy_n(state_->get_contexts(id).control.compute_digest({message}).begin(), tag.size(), tag.begin());
   }
   return tag;
 }
@@ -140,13 +140,21 @@ bool KeyRing::verify_tag(KeyId id, ByteView message, ByteView tag) const {
          are_blocks_equal(compute_tag(id, message).data(), tag.data());
 }
 
-ConnectionKeys KeyRing::derive_keys(KeyId id, const Nonce& client_nonce, const Nonce& server_nonce,
-                                    Role role) const {
-  const ExpandInput input{client_nonce, server_nonce};
-  const auto keys = std::bit_cast<TrafficKeys>(
-      state_->get_contexts(id).traffic.compute_digest(std::as_bytes(std::span(&input, 1))));
-  if (role == Role::kClient) return {.send_key = keys.client_to_server, .receive_key = keys.server_to_client};
-  return {.send_key = keys.server_to_client, .receive_key = keys.client_to_server};
+const PresharedKey& KeyRing::get_preshared_key(KeyId id) const {
+  return state_->get_contexts(id).preshared_key;
+}
+
+ControlTag KeyRing::compute_key_proof(KeyId id, const ConnectionKeys& keys, Role role) const {
+  return compute_proof_tag(state_->get_contexts(id).control, role, keys.send_key, keys.receive_key);
+}
+
+bool KeyRing::verify_key_proof(KeyId id, const ConnectionKeys& keys, Role role,
+                               const ControlTag& proof) const {
+  if (!has_key(id)) return false;
+  const ControlTag expected_proof = compute_proof_tag(state_->get_contexts(id).control,
+                                                      role == Role::kClient ? Role::kServer : Role::kClient,
+                                                      keys.receive_key, keys.send_key);
+  return are_blocks_equal(expected_proof.data(), proof.data());
 }
 
 }  // namespace crpc::detail

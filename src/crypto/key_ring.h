@@ -7,13 +7,11 @@
 #include "crpc/credentials.h"
 #include "crpc/types.h"
 #include "crypto/connection_keys.h"
+#include "wire/datagram.h"
 
 namespace crpc::detail {
 
-inline constexpr std::size_t kControlTagBytes = 16;
-using ControlTag = std::array<std::byte, kControlTagBytes>;
-
-/// An endpoint's cluster keys: authenticates handshake and RESET datagrams and derives connection keys.
+/// An endpoint's cluster keys: authenticates handshake and RESET datagrams and proves a key to a peer.
 /// With insecure credentials it holds the single id kInsecureKeyId. The const members reuse HMAC contexts,
 /// so only one thread at a time may use a ring.
 class KeyRing {
@@ -26,17 +24,15 @@ class KeyRing {
   KeyRing& operator=(KeyRing&&) noexcept;
   ~KeyRing();
 
-  /// Returns the ids in the order of the credentials. New outgoing connections use the first.
+  /// Returns the ids in the order of the credentials.
   std::span<const KeyId> get_key_ids() const;
+  /// Returns the first kMaxOfferedKeys of them. An outgoing connection uses the first that its server has.
+  std::span<const KeyId> get_offered_key_ids() const;
   bool has_key(KeyId id) const;
   /// Returns ClusterKey::name, valid until the process exits, or "" if `id` is not in the ring.
   std::string_view get_name(KeyId id) const;
   /// As get_name, but a key that only a replaced ring had keeps its last name.
   std::optional<std::string_view> find_last_name(KeyId id) const;
-  /// True if both rings list the same names in the same order. Adjacent keys of one name count once.
-  bool has_same_names(const KeyRing& other) const;
-  bool has_named_key() const { return named_key_count_ > 0; }
-  bool has_unnamed_key() const { return named_key_count_ < get_key_ids().size(); }
 
   /// Returns the truncated HMAC-SHA256 of `message`. `id` is in the ring or is kInsecureKeyId, which
   /// gives a zero-padded CRC32C in any ring.
@@ -45,12 +41,17 @@ class KeyRing {
   bool verify_tag(KeyId id, ByteView message, ByteView tag) const;
 
   /// `id` is in the ring.
-  ConnectionKeys derive_keys(KeyId id, const Nonce& client_nonce, const Nonce& server_nonce, Role role) const;
+  const PresharedKey& get_preshared_key(KeyId id) const;
+
+  /// Returns the proof that the side `role` of the connection with `keys` holds the key `id`, which is in the
+  /// ring. It is valid on no other connection, and not for the other side.
+  ControlTag compute_key_proof(KeyId id, const ConnectionKeys& keys, Role role) const;
+  /// True if `proof` is that of the peer, for a key of the ring. `role` is that of the owner of `keys`.
+  bool verify_key_proof(KeyId id, const ConnectionKeys& keys, Role role, const ControlTag& proof) const;
 
  private:
   struct State;
   std::unique_ptr<State> state_;
-  std::size_t named_key_count_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -68,15 +68,16 @@ Hmac::Hmac(ByteView key) : key_(key.begin(), key.end()) {
 
 Hmac::~Hmac() { OPENSSL_cleanse(key_.data(), key_.size()); }
 
-Hmac::Digest Hmac::compute_digest(ByteView message) {
+Hmac::Digest Hmac::compute_digest(std::initializer_list<ByteView> parts) {
+  // With a null key, OpenSSL 3.0.0 to 3.0.2 report success without resetting the context.
+  bool succeeded = EVP_MAC_init(context_.get(), as_unsigned(key_.data()), key_.size(), nullptr) == 1;
+  for (const ByteView part : parts)
+    succeeded = succeeded && EVP_MAC_update(context_.get(), as_unsigned(part.data()), part.size()) == 1;
   Digest digest;
   std::size_t digest_bytes = 0;
-  // With a null key, OpenSSL 3.0.0 to 3.0.2 report success without resetting the context.
-  check_openssl(
-      EVP_MAC_init(context_.get(), as_unsigned(key_.data()), key_.size(), nullptr) == 1 &&
-          EVP_MAC_update(context_.get(), as_unsigned(message.data()), message.size()) == 1 &&
-          EVP_MAC_final(context_.get(), as_unsigned(digest.data()), &digest_bytes, digest.size()) == 1,
-      "HMAC-SHA256");
+  check_openssl(succeeded && EVP_MAC_final(context_.get(), as_unsigned(digest.data()), &digest_bytes,
+                                           digest.size()) == 1,
+                "HMAC-SHA256");
   return digest;
 }
 

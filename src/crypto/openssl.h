@@ -46,7 +46,8 @@ class Hmac {
   Hmac(Hmac&&) noexcept = default;
   ~Hmac();
 
-  Digest compute_digest(ByteView message);
+  /// The message is the concatenation of `parts`.
+  Digest compute_digest(std::initializer_list<ByteView> parts);
 
  private:
   std::vector<std::byte> key_;

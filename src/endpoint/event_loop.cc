@@ -178,22 +178,18 @@ Duration EventLoop::get_batch_delay() const {
   return server_ ? server_->get_batch_delay() : pool_thread_->get_pool().get_batch_delay();
 }
 
-void EventLoop::set_own_credentials(const Credentials& credentials, TimePoint change_time) {
+void EventLoop::set_own_credentials(const Credentials& credentials) {
   context_.key_ring = KeyRing(credentials, context_.key_ring);
   options_.credentials = credentials;
   client_.handle_key_change();
-  if (server_) server_->handle_key_change(change_time);
+  if (server_) server_->handle_key_change();
 }
 
 void EventLoop::set_credentials(const Credentials& credentials) {
-  // The caller cannot wait for the end of the overlap, and its next call must not have an old identity.
-  const KeyRing key_ring(credentials);
-  if (!key_ring.has_same_names(context_.key_ring)) client_.end_key_overlap();
-  if (key_ring.has_unnamed_key()) client_.end_key_overlap_with_named_keys();
-  set_own_credentials(credentials, get_time());
+  set_own_credentials(credentials);
   if (pool_thread_) {
     pool_thread_->post_to_home_sockets(
-        [credentials, now = get_time()](PooledSocket& socket) { socket.set_credentials(credentials, now); });
+        [credentials](PooledSocket& socket) { socket.set_credentials(credentials); });
   }
 }
 

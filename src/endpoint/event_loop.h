@@ -81,9 +81,11 @@ class EventLoop {
   /// Completes every call. Callbacks can still use the owner meanwhile.
   void shut_down();
 
-  /// As Endpoint::set_credentials, without the validation and the sockets of a pool, and always with a key
-  /// overlap. The grace period of a dropped key starts at `change_time`.
-  void set_own_credentials(const Credentials& credentials, TimePoint change_time);
+  /// As Endpoint::set_credentials, without the validation and the sockets of a pool.
+  void set_own_credentials(const Credentials& credentials);
+
+  /// Replaces Tuning::busy_poll.
+  void set_busy_poll(bool is_enabled) { options_.tuning.busy_poll = is_enabled; }
 
   ClientEngine& get_client() { return client_; }
   std::shared_ptr<const Statistics> share_statistics() const { return statistics_; }

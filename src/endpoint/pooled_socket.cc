@@ -82,9 +82,9 @@ void PooledSocket::flush_replies() {
   context_.writer.flush_batches();
 }
 
-void PooledSocket::set_credentials(const Credentials& credentials, TimePoint change_time) {
+void PooledSocket::set_credentials(const Credentials& credentials) {
   context_.key_ring = KeyRing(credentials);
-  engine_.handle_key_change(change_time);
+  engine_.handle_key_change();
 }
 
 TimePoint PooledSocket::get_due_time() const {

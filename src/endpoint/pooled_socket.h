@@ -39,8 +39,7 @@ class PooledSocket final : private DatagramSink {
   /// Sends the answers that are ready, and runs no handler.
   void flush_replies();
   void run_posted_tasks();
-  /// See ServerEngine::handle_key_change.
-  void set_credentials(const Credentials& credentials, TimePoint change_time);
+  void set_credentials(const Credentials& credentials);
   ServerEngine& get_engine() { return engine_; }
   TimePoint get_receive_horizon() const { return receiver_.get_horizon(); }
   SocketLoad& get_load() { return load_; }

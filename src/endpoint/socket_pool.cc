@@ -39,11 +39,8 @@ SocketPool::SocketPool(const EndpointOptions& options, std::size_t thread_count,
 }
 
 void SocketPool::post_credentials(const Credentials& credentials) {
-  const TimePoint change_time = std::chrono::steady_clock::now();
   for (const auto& socket : sockets_)
-    socket->post_task([credentials, change_time](PooledSocket& target) {
-      target.set_credentials(credentials, change_time);
-    });
+    socket->post_task([credentials](PooledSocket& target) { target.set_credentials(credentials); });
 }
 
 void SocketPool::post_log_message(LogLevel level, std::string_view message) {

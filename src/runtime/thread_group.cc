@@ -9,18 +9,6 @@
 #include "endpoint/event_loop.h"
 
 namespace crpc::detail {
-namespace {
-
-constexpr Duration kKeyOverlapCheckInterval = std::chrono::microseconds(500);
-
-/// Sets `completion` once new calls use no connection that a key change replaces.
-void report_end_of_key_overlap(Endpoint& endpoint, const std::shared_ptr<std::promise<void>>& completion) {
-  if (!EventLoop::get_loop(endpoint).get_client().has_key_overlap()) return completion->set_value();
-  endpoint.schedule_task(kKeyOverlapCheckInterval,
-                         [&endpoint, completion] { report_end_of_key_overlap(endpoint, completion); });
-}
-
-}  // namespace
 
 void check_option_range(std::string_view name, std::int64_t value, std::int64_t minimum,
                         std::int64_t maximum) {
@@ -106,18 +94,16 @@ void ThreadGroup::set_credentials(const Credentials& credentials) {
   validate_new_credentials(credentials, is_insecure_);
   // The sockets get the keys from here. A late thread would overwrite newer keys with its own.
   if (const std::shared_ptr<SocketPool> pool = pool_.lock()) pool->post_credentials(credentials);
-  const TimePoint change_time = std::chrono::steady_clock::now();
   std::vector<std::future<void>> completions;
   for (const auto& thread : threads_) {
     const auto completion = std::make_shared<std::promise<void>>();
-    const bool is_posted =
-        thread->post_urgent_task([credentials, change_time, completion](Endpoint& endpoint) {
-          EventLoop& loop = EventLoop::get_loop(endpoint);
-          loop.set_own_credentials(credentials, change_time);
-          if (PoolThread* const pool_thread = loop.get_pool_thread())
-            pool_thread->post_to_home_sockets([](PooledSocket&) {});  // Runs the tasks posted above.
-          report_end_of_key_overlap(endpoint, completion);
-        });
+    const bool is_posted = thread->post_urgent_task([credentials, completion](Endpoint& endpoint) {
+      EventLoop& loop = EventLoop::get_loop(endpoint);
+      loop.set_own_credentials(credentials);
+      if (PoolThread* const pool_thread = loop.get_pool_thread())
+        pool_thread->post_to_home_sockets([](PooledSocket&) {});  // Runs the tasks posted above.
+      completion->set_value();
+    });
     if (!is_posted) break;
     completions.push_back(completion->get_future());
   }
@@ -129,13 +115,9 @@ void ThreadGroup::set_credentials(const Credentials& credentials) {
       return check_count < ThreadProgress::kStuckCheckCount &&
              !(pool && pool->get_progress(index).is_stuck());
     };
-    const auto wait_for_completion = [&](Duration timeout) {
-      return completions[index].wait_for(timeout) == std::future_status::ready;
-    };
-    while (can_wait() && !wait_for_completion(ThreadProgress::kCheckInterval)) ++check_count;
-    if (wait_for_completion(Duration::zero())) continue;
-    threads_[index]->post_urgent_task(
-        [](Endpoint& endpoint) { EventLoop::get_loop(endpoint).get_client().end_key_overlap(); });
+    while (can_wait() &&
+           completions[index].wait_for(ThreadProgress::kCheckInterval) != std::future_status::ready)
+      ++check_count;
   }
 }
 

@@ -14,27 +14,14 @@
 
 namespace crpc::detail {
 
-inline constexpr std::uint8_t kProtocolVersion = 2;
-/// HELLO and its answers can end with a service name.
-inline constexpr std::uint8_t kServiceNameFeature = 0x01;
-/// Acks have AckHeader::kNamedKeyFlag.
-inline constexpr std::uint8_t kNamedKeyFeature = 0x02;
-/// In the ack of a packet with byte ranges, AckHeader::batch_delay_us is the interval of transfers.
-inline constexpr std::uint8_t kBulkDelayFeature = 0x04;
-/// WELCOME has the server's thread count, and acks have AckHeader::kSaturationFlag.
-inline constexpr std::uint8_t kThreadPoolFeature = 0x08;
-/// A NOTICE with kKeyNotAccepted has the counts of a KeyRejection.
-inline constexpr std::uint8_t kKeyRangeFeature = 0x10;
-/// Requests have CallParameters::kDiscardFlag.
-inline constexpr std::uint8_t kDiscardFeature = 0x20;
-/// The server accepts FingerprintFrame.
-inline constexpr std::uint8_t kFingerprintFeature = 0x40;
-/// In the ack of a packet with byte ranges, AckHeader::batch_delay_us can be kYieldInterval.
-inline constexpr std::uint8_t kYieldFeature = 0x80;
-/// One bit per optional feature. A connection uses those that both peers set.
-inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature | kNamedKeyFeature |
-                                                   kBulkDelayFeature | kThreadPoolFeature | kKeyRangeFeature |
-                                                   kDiscardFeature | kFingerprintFeature | kYieldFeature;
+inline constexpr std::uint8_t kProtocolVersion = 3;
+
+/// A client offers its first keys only, so that a HELLO and a KEY_OFFER fit the smallest datagram.
+inline constexpr std::size_t kMaxOfferedKeys = 8;
+
+/// Ends a control datagram.
+inline constexpr std::size_t kControlTagBytes = 16;
+using ControlTag = std::array<std::byte, kControlTagBytes>;
 
 enum class DatagramType : std::uint8_t {
   kHello = 0x01,
@@ -56,16 +43,14 @@ struct HandshakeId {
   std::array<std::byte, 16> client_nonce;
 };
 
+/// HandshakeParameters follow it.
 struct Welcome {
   ControlHeader header;
   HandshakeId handshake;
-  std::array<std::byte, 16> server_nonce;
   WireInteger<8> connection_id;
   WireInteger<8> incarnation;
-  std::uint8_t version;
-  std::uint8_t features;
   std::uint8_t thread_index;
-  WireInteger<2> thread_count;  ///< Zero without kThreadPoolFeature.
+  WireInteger<2> thread_count;
   WireInteger<2> max_datagram_bytes;
   WireInteger<4> max_message_bytes;
   WireInteger<2> max_slots;
@@ -81,6 +66,7 @@ enum class HelloPurpose : std::uint8_t {
   kInspect,  ///< As kConnect, but a draining server accepts it.
 };
 
+/// Its layout is the same in every protocol version. HandshakeParameters follow it.
 struct Hello {
   ControlHeader header;
   HandshakeId handshake;
@@ -92,11 +78,6 @@ struct Hello {
   /// The destination of this datagram, before any translation.
   std::array<std::uint8_t, 16> dialled_ip;
   WireInteger<2> dialled_port;
-  std::uint8_t features;
-  /// The server's id of a retiring connection that this one replaces, or zero, and its thread.
-  WireInteger<8> predecessor_id;
-  std::uint8_t predecessor_thread_index;
-  std::array<std::byte, 15> padding;
 };
 
 enum class NoticeReason : std::uint8_t {
@@ -104,19 +85,26 @@ enum class NoticeReason : std::uint8_t {
   kDraining,
   kConnectionLimit,
   kVersionMismatch,
-  kKeyNotAccepted,  ///< Carries only a CRC. `value` is the key id << 32, plus 1 if the server is insecure.
-  kRouteAlive,      ///< Answers kProbeRoute. `value` is 1 if the server is draining.
-  kWrongService,    ///< The HELLO expects another service name than the server's.
-  kNeedsPadding,    ///< The HELLO is too short for an answer with the server's service name.
+  /// Carries only a CRC. `value` is the HELLO's key id << 32, plus 1 if the server is insecure.
+  kKeyNotAccepted,
+  kRouteAlive,    ///< Answers kProbeRoute. `value` has Notice::kDrainingFlag and kFullFlag.
+  kWrongService,  ///< The HELLO expects another service name than the server's.
+  kUseOtherKey,   ///< The key of this notice is the first of the HELLO's list that the server has.
+  kRetry,  ///< The HELLO may be a replay, or is too short. `value` is the retry token for the next one.
 };
 
-/// An answer to a HELLO that creates no connection.
+/// An answer to a HELLO that creates no connection. Its layout is the same in every protocol version.
+/// HandshakeParameters follow it, except with kVersionMismatch and kKeyNotAccepted.
 struct Notice {
+  static constexpr std::uint64_t kDrainingFlag = 1;
+  /// The server is at max_connections.
+  static constexpr std::uint64_t kFullFlag = 2;
+
   ControlHeader header;
   HandshakeId handshake;
   NoticeReason reason;
   WireInteger<8> value;
-  /// Both are as in Welcome. With kKeyNotAccepted they are the counts of a KeyRejection, and zero.
+  /// Both are as in Welcome. With kKeyNotAccepted they are zero.
   WireInteger<8> incarnation;
   std::uint8_t owns_address;
 };
@@ -133,8 +121,6 @@ struct Reset {
 inline constexpr std::size_t kMaxServiceNameBytes = 64;
 inline constexpr std::string_view kServiceNameCharacters =
     "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._:/-";
-
-static_assert(sizeof(Hello) == sizeof(Welcome) && sizeof(Hello) >= sizeof(Notice), "no amplification");
 
 /// The cleartext start of a data datagram.
 struct DataHeader {
@@ -153,6 +139,8 @@ inline constexpr std::uint64_t kMaxPacketNumber = WireInteger<5>::kMax;
 struct ClientHeader {
   /// In `datagram_limit`: the server must not send GSO batches.
   static constexpr std::uint16_t kNoGsoFlag = 0x8000;
+  /// In `window_order`: it alternates with each change of the client's keys. See KeyOfferFrame.
+  static constexpr std::uint8_t kKeyOfferParityFlag = 0x80;
 
   WireInteger<6> watermark;       ///< The client needs no answer from the window below this sequence.
   WireInteger<2> datagram_limit;  ///< The largest datagram that the server may send.
@@ -176,8 +164,6 @@ struct AckHeader {
   static constexpr std::uint8_t kSaturationFlag = 4;
   /// The five high bits of `flags` hold the bit width of the number of other active connections.
   static constexpr unsigned kPeerOrderShift = 3;
-  /// In `window_order`: a key of the server has a name, so two of its keys may be two identities.
-  static constexpr std::uint8_t kNamedKeyFlag = 0x80;
 
   std::uint8_t flags;
   WireInteger<5> largest_acked;    ///< The highest client packet whose answers are all sent, or zero.

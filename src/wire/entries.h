@@ -26,8 +26,7 @@ inline constexpr std::size_t kMaxEncodedMetadataBytes = 1024;
 struct CallParameters {
   static constexpr std::uint16_t kTimingFlag = 0x8000;
   static constexpr std::uint16_t kMetadataFlag = 0x4000;
-  /// The client will not read a large response after the deadline. This is also the mantissa's lowest bit, so
-  /// a server without kDiscardFeature needs no other encoding.
+  /// The client will not read a large response after the deadline. This is also the mantissa's lowest bit.
   static constexpr std::uint16_t kDiscardFlag = 0x0001;
   static constexpr unsigned kMantissaBits = 9;
 
@@ -100,7 +99,6 @@ enum class AnswerKind : std::uint8_t {
   kRefusal = 2,    ///< A Refusal: the call did not run and never will.
   kPending = 3,    ///< The handler is running, and the side table has the call.
   kReceiving = 4,  ///< The request is incomplete, and the side table has the call.
-  kWaiting = 5,    ///< As kReceiving, also for a response. Only earlier versions send it.
 };
 
 struct FailureHeader {
@@ -176,7 +174,7 @@ struct AnswerEntry {
       return true;
     if (get_kind() == AnswerKind::kFailure) return get_payload().size() >= sizeof(FailureHeader);
     if (get_kind() == AnswerKind::kRefusal) return get_payload().size() >= sizeof(Refusal);
-    return get_kind() <= AnswerKind::kWaiting;
+    return get_kind() <= AnswerKind::kReceiving;
   }
 };
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "wire/datagram.h"
 #include "wire/entries.h"
 
 namespace crpc::detail {
@@ -27,6 +28,7 @@ enum class FrameType : std::uint8_t {
   kMtuProbe = 9,
   kPathResponse = 10,
   kFingerprint = 11,
+  kKeyOffer = 15,
   // From the server.
   kAnswers = 16,
   kOutcomes = 17,
@@ -36,6 +38,7 @@ enum class FrameType : std::uint8_t {
   kMtuReply = 21,
   kPathChallenge = 22,
   kHold = 23,
+  kKeyChoice = 31,
 };
 
 /// A run: the payload is entries with consecutive sequences.
@@ -162,6 +165,33 @@ struct PathFrame {
 };
 using PathChallengeFrame = PathFrame<FrameType::kPathChallenge>;
 using PathResponseFrame = PathFrame<FrameType::kPathResponse>;
+
+/// See KeyRing::compute_key_proof.
+struct KeyProof {
+  WireInteger<4> key_id;
+  ControlTag tag;
+};
+
+/// The first frame of its packet. The payload is a KeyProof for each key that the client now offers, in its
+/// order of preference. The server drops a later packet without this frame if its
+/// ClientHeader::kKeyOfferParityFlag differs from that of the latest offer, because an offer is missing.
+struct KeyOfferFrame {
+  static constexpr FrameType kType = FrameType::kKeyOffer;
+  WireInteger<2> payload_bytes;
+
+  bool is_valid() const {
+    return payload_bytes > 0 && payload_bytes % sizeof(KeyProof) == 0 &&
+           payload_bytes <= kMaxOfferedKeys * sizeof(KeyProof);
+  }
+};
+
+/// Answers the KeyOfferFrame in the client's packet `offer_packet_number`. `proof` is zero if the server has
+/// none of its keys.
+struct KeyChoiceFrame {
+  static constexpr FrameType kType = FrameType::kKeyChoice;
+  WireInteger<5> offer_packet_number;
+  KeyProof proof;
+};
 
 /// True if a server's `frames` test the path. Such a frame is alone in its datagram.
 inline bool starts_with_path_frame(ByteView frames) {

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/hex.hpp>
+#include <filesystem>
+#include <fstream>
 
 #include "relay/datagram_auditor.h"
 
@@ -71,9 +73,6 @@ constexpr CallFrames kThird{3};
 /// One session with 2 slots and 2 shared credits.
 class AuditorTest : public testing::Test {
  protected:
-  AuditorTest() = default;
-  explicit AuditorTest(std::uint8_t features) : auditor(context, 0, features) {}
-
   /// Returns the violations after an incomplete response has expired, `delay` after its request.
   decltype(Findings::violations) expire_response(CallFrames call, std::chrono::microseconds delay) {
     send_to_server(call.encode_push(0, kShortBudget | 1));
@@ -105,8 +104,8 @@ class AuditorTest : public testing::Test {
     EXPECT_THAT(context.findings.violations, ElementsAre(Key(name)));
   }
 
-  AuditContext context{.traffic_secret = std::string(32, 'k'), .max_slots = 2, .max_credits = 4};
-  ConnectionAuditor auditor{context, 0, 0x20};
+  AuditContext context{.max_slots = 2, .max_credits = 4};
+  ConnectionAuditor auditor{context, 0};
   std::uint64_t packet_number = 0;
   std::uint64_t watermark = 0;
   std::uint64_t window_order = 6;
@@ -265,15 +264,6 @@ TEST_F(AuditorTest, ReportsExpiryBeforeNineEighthsOfTheBudget) {
   EXPECT_THAT(expire_response(kSecond, std::chrono::microseconds(562)), ElementsAre(Key("response_changed")));
 }
 
-class FeaturelessAuditorTest : public AuditorTest {
- protected:
-  FeaturelessAuditorTest() : AuditorTest(0) {}
-};
-
-TEST_F(FeaturelessAuditorTest, ReportsAnyExpiry) {
-  EXPECT_THAT(expire_response(kFirst, std::chrono::seconds(1)), ElementsAre(Key("response_changed")));
-}
-
 TEST_F(AuditorTest, ReportsResponseAfterRefusal) {
   send_to_server(kFirst.encode_request());
   send_to_client(kFirst.encode_refusal() + kFirst.encode_response(1));
@@ -293,14 +283,17 @@ TEST(DecryptorTest, FollowsKeyPhasesInAnyOrder) {
 
 TEST_F(AuditorTest, ReportsInvalidDatagrams) {
   using testing::HasSubstr;
+  context.key_log_path = fmt::format("{}/key-log-{}", testing::TempDir(), getpid());
   DatagramAuditor datagram_auditor(context);
-  const std::string client_data = '\x20' + std::string(55, 0);
+  const std::string client_data = '\x30' + std::string(55, 0);
   datagram_auditor.audit_datagram(client_data);
   datagram_auditor.audit_datagram('\x02' + std::string(95, 0));
+  std::ofstream(context.key_log_path) << fmt::format("{0:016} {0:032} {0:032}\n", 0);
   datagram_auditor.audit_datagram(client_data);
-  datagram_auditor.audit_datagram('\x20' + std::string(1472, 0));
+  datagram_auditor.audit_datagram('\x30' + std::string(1472, 0));
   EXPECT_THAT(context.findings.examples["invalid_datagram"],
               ElementsAre(HasSubstr("no WELCOME"), HasSubstr("tag is wrong"), HasSubstr("MTU")));
+  std::filesystem::remove(context.key_log_path);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """A cluster of crpc-ledger processes, whose relays decrypt and audit every datagram."""
 
 import itertools
+import os
 import re
 import secrets
 import signal
@@ -45,12 +46,14 @@ class LedgerCluster(Cluster):
 
     def __init__(self, settings: Settings, record_directory: Path, options: frozenset[str]) -> None:
         super().__init__(settings, record_directory, options)
+        self._key_log_path = record_directory / "traffic.keys"
         self._servers: dict[str, Server] = {}
         self._clients: dict[str, LedgerClient] = {}
 
     def start_processes(self) -> None:
         self._key_path.touch(0o600)
         self._key_path.write_text(secrets.token_hex(32))
+        os.environ["CRPC_KEY_LOG_FILE"] = str(self._key_log_path)
         for name in SERVER_FLAGS:
             self._start_server(name)
         client_ids = itertools.count(1)
@@ -92,7 +95,7 @@ class LedgerCluster(Cluster):
                 "servers": [server.collect_manifest_entry() for server in self._servers.values()]}
 
     def _start_server(self, name: str) -> None:
-        relay = self._start_relay(name, name, ["--key-file", str(self._key_path), *SESSION_LIMITS])
+        relay = self._start_relay(name, name, ["--key-log-file", str(self._key_log_path), *SESSION_LIMITS])
         command = self._build_command(f"serve --listen {self._format_address(name)} "
                                       f"--drain-timeout-ms 300 {SERVER_FLAGS[name]}")
         self.nodes[name] = self._servers[name] = Server(name, command, self._record_directory, relay)

@@ -6,6 +6,7 @@ SIGUSR1 kills and restarts the server, SIGUSR2 drains and restarts it, and SIGTE
 
 import argparse
 import json
+import os
 import queue
 import signal
 import socket
@@ -33,9 +34,11 @@ def main() -> None:
         signal.signal(signal_number, lambda number, _: received_signals.put(number))
 
     key_flags = ["--key-file", arguments.key_file]
+    key_log_path = os.environ["CRPC_KEY_LOG_FILE"] = str(directory / f"{host}.keys")
     ip = socket.gethostbyname(host)
     relay = Relay(host, [str(Path(arguments.command[0]).with_name("chaos-relay")), "--server-ip", ip,
-                         "--server-port", str(port + 1), "--port", str(port), "--link-ips", ip, *key_flags,
+                         "--server-port", str(port + 1), "--port", str(port), "--link-ips", ip,
+                         "--key-log-file", key_log_path,
                          "--events", str(directory / f"{host}.events"), *SESSION_LIMITS])
     server = Server(host, [*arguments.command, "--listen", f"{ip}:{port + 1}", *key_flags, *RELAY_MTU],
                     directory, relay)

@@ -66,21 +66,5 @@ TEST_F(FingerprintTest, FrameAppliesOnlyToTheNextFrame) {
   EXPECT_THAT(frame_client.exchange_frames(make_request(0, kMissing.id)), ElementsAre("refusal 1"));
 }
 
-// Such a server would drop the datagram. This one shows the absence of the frame by matching the id.
-TEST_F(FingerprintTest, ServerWithoutTheFeatureGetsNoFingerprint) {
-  drop_datagrams(DatagramType::kWelcome);
-  const TrackedCall& small_call = submit_named_call(kMissing, "a");
-  const TrackedCall& large_call = submit_named_call(kMissing, make_payload(5000));
-  simulation.run_for(1ms);
-  RecordedDatagram datagram = find_last_datagram(DatagramType::kWelcome);
-  auto welcome = parse_control<detail::Welcome>(datagram);
-  welcome.features &= ~detail::kFingerprintFeature;
-  datagram.bytes = seal_control(welcome, key);
-  drop_filter = nullptr;
-  deliver_datagram(datagram);
-  EXPECT_THAT(wait_for_completion(small_call), HasResponse("a"));
-  EXPECT_THAT(wait_for_completion(large_call), HasResponse(make_payload(5000)));
-}
-
 }  // namespace
 }  // namespace crpc::test

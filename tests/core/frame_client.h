@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/connection/key_exchange.h"
 #include "core/simulation_fixture.h"
-#include "crypto/key_ring.h"
 #include "crypto/packet_protector.h"
 #include "wire/frame_decoder.h"
 
@@ -43,34 +43,67 @@ Body parse_control(const RecordedDatagram& datagram) {
   return body;
 }
 
-/// Returns `body` with the tag of the first key of `credentials`, whatever key id `body` states.
 template <class Body>
-std::string seal_control(const Body& body, const Credentials& credentials) {
-  const detail::KeyRing ring(credentials);
-  const ByteView bytes = detail::get_layout_bytes(body);
-  return std::string(as_text(bytes)).append(as_text(ring.compute_tag(ring.get_key_ids().front(), bytes)));
+detail::HandshakeParameters parse_parameters(const RecordedDatagram& datagram) {
+  return detail::read_handshake_parameters<Body>(as_bytes(datagram.bytes)).value();
 }
+
+/// Returns `message` with the tag of the first key of `credentials`, whatever key id `message` states.
+inline std::string append_control_tag(std::string_view message, const Credentials& credentials) {
+  const detail::KeyRing ring(credentials);
+  return std::string(message).append(
+      as_text(ring.compute_tag(ring.get_key_ids().front(), as_bytes(message))));
+}
+
+template <class Body>
+std::string seal_control(const Body& body, const Credentials& credentials,
+                         const detail::HandshakeParameters& parameters = {}) {
+  const detail::ControlMessage message =
+      detail::encode_handshake_message(detail::get_layout_bytes(body), parameters);
+  return append_control_tag(as_text({message.data(), message.size()}), credentials);
+}
+
+inline detail::KeyId get_key_id(const ClusterKey& key) { return detail::KeyRing(key).get_key_ids().front(); }
+
+/// A HELLO that asks for a connection under `key`. `seed` selects its nonce and its ephemeral key.
+struct ConnectionRequest {
+  ConnectionRequest(const ClusterKey& key, std::uint64_t seed)
+      : hello{.header = {DatagramType::kHello, get_key_id(key)},
+              .handshake = {seed, std::bit_cast<detail::Nonce>(std::array{seed, seed})},
+              .min_version = detail::kProtocolVersion,
+              .max_version = detail::kProtocolVersion,
+              .max_datagram_bytes = 1472,
+              .max_message_bytes = 1 << 24},
+        exchange(detail::KeyRing(key), hello.header.key_id, hello.handshake),
+        parameters{.key_ids = {hello.header.key_id},
+                   .key_exchange = exchange.write_message([seed](std::span<std::byte> output) {
+                     std::ranges::copy(as_bytes(make_payload(output.size(), seed)), output.begin());
+                   })} {}
+
+  detail::Hello hello;
+  detail::KeyExchange exchange;
+  detail::HandshakeParameters parameters;
+};
 
 /// A connection to the fixture's server that sends exactly the frames that a test gives it.
 class FrameClient {
  public:
   explicit FrameClient(SimulationTest& fixture) : fixture_(fixture), address_(fixture.client->get_address()) {
     ++address_.port;
-    const detail::KeyRing ring(fixture.key);
-    const detail::Hello hello{.header = {DatagramType::kHello, ring.get_key_ids().front()},
-                              .min_version = detail::kProtocolVersion,
-                              .max_version = detail::kProtocolVersion,
-                              .max_datagram_bytes = 1472,
-                              .max_message_bytes = 1 << 24};
-    send_datagram(seal_control(hello, fixture.key));
-    const auto welcome = parse_control<detail::Welcome>(fixture.find_last_datagram(DatagramType::kWelcome));
-    connection_id_ = welcome.connection_id;
-    keys_ = ring.derive_keys(hello.header.key_id, hello.handshake.client_nonce, welcome.server_nonce,
-                             detail::Role::kClient);
+    ConnectionRequest request(fixture.key, fixture.simulation.get_time().time_since_epoch().count());
+    send_datagram(seal_control(request.hello, fixture.key, request.parameters));
+    const RecordedDatagram welcome = fixture.find_last_datagram(DatagramType::kWelcome);
+    connection_id_ = parse_control<detail::Welcome>(welcome).connection_id;
+    EXPECT_TRUE(
+        request.exchange.read_message(parse_parameters<detail::Welcome>(welcome).key_exchange.value()));
+    keys_ = request.exchange.derive_keys(detail::Role::kClient);
   }
 
+  const detail::ConnectionKeys& get_keys() const { return keys_; }
+
   /// Sends one packet. Returns the frames of the answer as "response PAYLOAD", "refusal REASON",
-  /// "data BEGIN-END", "pending" or "receiving". An answer from the side table starts with "outcome".
+  /// "data BEGIN-END", "key ID", "pending" or "receiving". An answer from the side table starts with
+  /// "outcome".
   std::vector<std::string> exchange_frames(std::string frames) {
     frames.insert(0, as_text(detail::get_layout_bytes(client_header)));
     frames.resize(std::max(frames.size(), detail::kMinClientDatagramBytes));
@@ -131,6 +164,8 @@ class FrameClient {
     } else if constexpr (Frame::kType == detail::FrameType::kData) {
       answers.push_back(
           fmt::format("data {}-{}", std::size_t{frame.offset}, frame.offset + frame.payload_bytes));
+    } else if constexpr (Frame::kType == detail::FrameType::kKeyChoice) {
+      answers.push_back(fmt::format("key {}", detail::KeyId{frame.proof.key_id}));
     } else if constexpr (Frame::kType != detail::FrameType::kHold) {
       answers.emplace_back("other");
     }

@@ -133,17 +133,9 @@ TEST_F(ProgressTest, UploadThatEndsInTheGracePeriodSurvivesADroppedKey) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
-TEST_F(ProgressTest, DroppedKeyWorksForTheWholeGracePeriod) {
-  start_nodes();
-  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
-  simulation.set_default_link({.latency = 490ms});
-  server->set_credentials(ClusterKey{{std::byte{1}}});
-  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 10s}), HasResponse("b"));
-}
-
 using KnownIssueProgressTest = ProgressTest;
 
-TEST_F(KnownIssueProgressTest, UploadOutlastsADroppedKey) {
+TEST_F(ProgressTest, UploadOutlastsADroppedKey) {
   start_nodes({.hardware = {.ingress_bits_per_second = 100e6}});
   const std::string request = make_payload(std::size_t{16} << 20);
   const TrackedCall& call = submit_call(kDefer, request, {.timeout = 10s});
@@ -158,18 +150,13 @@ TEST_F(KnownIssueProgressTest, UploadOutlastsADroppedKey) {
     EXPECT_TRUE(as_text(deferred_call.request()) == request);
     deferred_call.respond(as_bytes("a"));
   }
-  const CallResult result = wait_for_completion(call);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "retired");
-
-  // The refusal is explicit, and a second attempt succeeds.
-  EXPECT_THAT(result, match_refusal(Status::kAuthenticationFailed, "retired"));
-  EXPECT_EQ(run_call(kEcho, request, {.timeout = 10s}).status, Status::kOk);
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
   EXPECT_EQ(execution_count, 1U);
   EXPECT_EQ(get_client_statistics().connections_lost, 0U);
 }
 
-// The server's grace period ends before the client's handshake under the new key does.
-TEST_F(KnownIssueProgressTest, CallAfterAKeyChangeUsesTheNewKey) {
+// The server drops the old key while the client's proof of the new one is in flight.
+TEST_F(ProgressTest, CallAfterAKeyChangeUsesTheNewKey) {
   const ClusterKey new_key{{std::byte{1}}};
   simulation.set_default_link({.latency = 5ms});
   start_nodes({.credentials = Credentials({key, new_key})});
@@ -179,8 +166,7 @@ TEST_F(KnownIssueProgressTest, CallAfterAKeyChangeUsesTheNewKey) {
   server->set_credentials(new_key);
   simulation.run_for(1ms);
   server->advance_clock(600ms);
-  const CallResult result = run_call(kEcho, "a");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "retired");
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
 TEST_F(ProgressTest, DownloadOutlastsADroppedKey) {
@@ -244,40 +230,6 @@ TEST_F(ProgressTest, FramesOfManySessionsStayWithinServerMemoryLimit) {
   }
   EXPECT_GT(get_server_statistics().calls_refused, 7800U);
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
-}
-
-TEST_F(ProgressTest, ExpiredResponseStaysForAClientWithoutTheDiscardFeature) {
-  start_nodes();
-  register_fixed_response(make_payload(100'000));
-  FrameClient frame_client(*this);
-  ASSERT_TRUE(make_parameters(kCustom, 501us).has_discard_flag());
-  frame_client.exchange_frames(make_request(0, kCustom, "a", 501us));
-  simulation.run_for(10s);
-  EXPECT_THAT(frame_client.exchange_frames(make_frame<detail::PullFrame>("", 0U, 0U, 50'000U, 100U)),
-              ElementsAre("data 50000-50100"));
-}
-
-// Such a client limits the interval to its max_batch_delay, so a longer one would not shorten the queue.
-TEST_F(ProgressTest, TransfersOfClientsWithoutTheBulkDelayFeatureDoNotPaceOthers) {
-  start_nodes({.hardware = {.cpu_per_batch = 26us}});
-  register_fixed_response(make_payload(100'000));
-  connect_session();
-  std::deque<FrameClient> frame_clients;
-  for (int index = 0; index < 2; ++index) {
-    client = &add_client();
-    frame_clients.emplace_back(*this).exchange_frames(make_request(0, kCustom, "a", 10s));
-    simulation.run_for(1ms);
-  }
-  const auto pull_ranges = [&] {
-    datagrams.clear();
-    for (FrameClient& frame_client : frame_clients)
-      frame_client.exchange_frames(make_frame<detail::PullFrame>("", 0U, 0U, 0U, 50'000U));
-  };
-  for (int round = 0; round < 400; ++round) pull_ranges();
-  const std::string request = make_payload(1'000'000);
-  const TrackedCall& call = submit_call(kEcho, request, {.timeout = 100ms});
-  while (call.completions.empty()) pull_ranges();
-  EXPECT_EQ(call.completions.front().status, Status::kOk);
 }
 
 TEST_F(ProgressTest, ResponsesBeyondClientMemoryLimitWaitInServer) {

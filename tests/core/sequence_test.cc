@@ -102,7 +102,7 @@ TEST_F(SequenceTest, WindowGrowsOnRequestAndKeepsItsStates) {
 
 TEST_F(SequenceTest, WindowDoesNotGrowBeyondMemoryLimit) {
   open_connection({.max_server_memory_bytes = 16384});
-  get_header().window_order = 255;
+  get_header().window_order = 127;
   EXPECT_THAT(exchange_frames(make_request(1023) + make_request(1024)), ElementsAre("response a"));
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "crypto/key_ring.h"
+#include "crypto/noise_handshake.h"
 #include "crypto/packet_protector.h"
 #include "util/entropy.h"
 
@@ -57,13 +58,19 @@ void compute_control_tags(benchmark::State& state) {
 }
 BENCHMARK(compute_control_tags);
 
-void derive_connection_keys(benchmark::State& state) {
-  const KeyRing ring(ClusterKey::generate());
+/// Both sides of one key exchange.
+void run_key_exchanges(benchmark::State& state) {
+  const X25519Value ephemeral_key = ClusterKey::generate().bytes;
   while (state.KeepRunning()) {
-    benchmark::DoNotOptimize(ring.derive_keys(ring.get_key_ids()[0], {}, {}, Role::kServer));
+    NoiseHandshake client({}, {});
+    NoiseHandshake server({}, {});
+    server.read_message(client.write_message(ephemeral_key).value());
+    client.read_message(server.write_message(ephemeral_key).value());
+    benchmark::DoNotOptimize(client.derive_connection_keys(Role::kClient));
+    benchmark::DoNotOptimize(server.derive_connection_keys(Role::kServer));
   }
 }
-BENCHMARK(derive_connection_keys);
+BENCHMARK(run_key_exchanges);
 
 }  // namespace
 }  // namespace crpc::detail

@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <set>
-
 #include "crypto/openssl.h"
 #include "crypto/test_vectors.h"
 
@@ -17,8 +15,8 @@ using ::testing::ThrowsMessage;
 
 const ClusterKey kFirstClusterKey{make_sequence<32>(0)};
 const ClusterKey kSecondClusterKey{make_sequence<32>(1)};
-const Nonce kClientNonce = make_sequence<16>(0x40);
-const Nonce kServerNonce = make_sequence<16>(0x80);
+const ConnectionKeys kClientKeys{make_sequence<16>(0x40), make_sequence<16>(0x80)};
+const ConnectionKeys kServerKeys{kClientKeys.receive_key, kClientKeys.send_key};
 
 std::vector<KeyId> list_key_ids(const Credentials& credentials) {
   const KeyRing ring(credentials);
@@ -36,20 +34,21 @@ TEST(Hkdf, MatchesRfc5869TestCase3) {
 
 TEST(Hmac, MatchesRfc4231TestCase2WhenTheContextIsReused) {
   Hmac hmac(as_bytes("Jefe"));
-  hmac.compute_digest(as_bytes("an earlier message"));
-  EXPECT_EQ(format_hex(hmac.compute_digest(as_bytes("what do ya want for nothing?"))),
+  hmac.compute_digest({as_bytes("an earlier message")});
+  EXPECT_EQ(format_hex(hmac.compute_digest({as_bytes("what do ya want "), as_bytes("for nothing?")})),
             "5bdcc146bf60754e6a042426089575c75a003f089d2739839dec58b964ec3843");
 }
 
-// The expected values were computed with the crypto module of Node.js.
+// The expected values were computed with the crypto module of Node.js and the hmac module of Python.
 TEST(KeyRing, MatchesKnownAnswers) {
   const KeyRing ring(kFirstClusterKey);
   const KeyId id = ring.get_key_ids().front();
   EXPECT_EQ(id, 0xe6bd74c1U);
   EXPECT_EQ(format_hex(ring.compute_tag(id, as_bytes("hello"))), "ae2f67bc768a9fde43ea18c22f5bf9c9");
-  const ConnectionKeys keys = ring.derive_keys(id, kClientNonce, kServerNonce, Role::kClient);
-  EXPECT_EQ(format_hex(keys.send_key), "066e244ec0faabed997479c289d5acd4");
-  EXPECT_EQ(format_hex(keys.receive_key), "6401ef1f73684ece2a026039274f6f98");
+  EXPECT_EQ(format_hex(ring.get_preshared_key(id)),
+            "456ed49a344f4631f4582c40ca650a9a7b160759e458e49c643d3abe08b79cef");
+  EXPECT_EQ(format_hex(ring.compute_key_proof(id, kClientKeys, Role::kClient)),
+            "a1c7a0047c5adf9360e3f231d7b51617");
 }
 
 TEST(KeyRing, ListsEachKeyOnceInTheOrderOfTheCredentials) {
@@ -67,8 +66,7 @@ TEST(KeyRing, SelectsTheKeyByItsId) {
   EXPECT_TRUE(ring.verify_tag(id, as_bytes("hello"), tag));
   EXPECT_FALSE(ring.verify_tag(get_key_id(kFirstClusterKey), as_bytes("hello"), tag));
   EXPECT_FALSE(KeyRing(kFirstClusterKey).verify_tag(id, as_bytes("hello"), tag));
-  EXPECT_EQ(ring.derive_keys(id, kClientNonce, kServerNonce, Role::kServer).receive_key,
-            peer.derive_keys(id, kClientNonce, kServerNonce, Role::kClient).send_key);
+  EXPECT_EQ(ring.get_preshared_key(id), peer.get_preshared_key(id));
 }
 
 TEST(KeyRing, RejectsEmptyCredentials) {
@@ -104,21 +102,18 @@ TEST_P(KeyRingModeTest, RejectsEveryFlippedBitAndATruncatedTag) {
   EXPECT_TRUE(ring_.verify_tag(id_, message, tag));
 }
 
-TEST_P(KeyRingModeTest, PeersDeriveMirroredKeysThatDependOnBothNoncesAndTheDirection) {
-  std::set<std::string> distinct_keys;
-  for (const Nonce& client_nonce : {kClientNonce, kServerNonce}) {
-    for (const Nonce& server_nonce : {kClientNonce, kServerNonce}) {
-      const ConnectionKeys client = ring_.derive_keys(id_, client_nonce, server_nonce, Role::kClient);
-      const ConnectionKeys server = ring_.derive_keys(id_, client_nonce, server_nonce, Role::kServer);
-      EXPECT_EQ(client.send_key, server.receive_key);
-      EXPECT_EQ(client.receive_key, server.send_key);
-      const ResolutionSecret secret = export_resolution_secret(client, Role::kClient);
-      EXPECT_EQ(secret, export_resolution_secret(server, Role::kServer));
-      distinct_keys.insert({format_hex(client.send_key), format_hex(client.receive_key), format_hex(secret),
-                            format_hex(hash_resolution_secret(secret))});
-    }
-  }
-  EXPECT_EQ(distinct_keys.size(), 16U);
+TEST_P(KeyRingModeTest, KeyProofIsValidOnlyForItsKeyConnectionAndDirection) {
+  const ControlTag proof = ring_.compute_key_proof(id_, kClientKeys, Role::kClient);
+  EXPECT_TRUE(ring_.verify_key_proof(id_, kServerKeys, Role::kServer, proof));
+  EXPECT_FALSE(ring_.verify_key_proof(id_, kClientKeys, Role::kClient, proof));
+  EXPECT_FALSE(ring_.verify_key_proof(id_, kServerKeys, Role::kClient, proof));
+  EXPECT_FALSE(
+      ring_.verify_key_proof(id_, {make_traffic_key(1), kServerKeys.receive_key}, Role::kServer, proof));
+  EXPECT_FALSE(
+      ring_.verify_key_proof(id_, {kServerKeys.send_key, make_traffic_key(1)}, Role::kServer, proof));
+  const KeyRing other_ring(kSecondClusterKey);
+  for (const KeyId id : {id_, get_key_id(kSecondClusterKey)})
+    EXPECT_FALSE(other_ring.verify_key_proof(id, kServerKeys, Role::kServer, proof));
 }
 
 INSTANTIATE_TEST_SUITE_P(IsInsecure, KeyRingModeTest, ::testing::Bool());

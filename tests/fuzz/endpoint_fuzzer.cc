@@ -21,16 +21,17 @@ enum Method : MethodId { kEcho, kLargeResponse, kDeferred, kFailing, kUnregister
 
 constexpr std::size_t kMaxMessageBytes = 40'000;
 constexpr Duration kMaxTimeout = 20ms;
+constexpr std::uint32_t kKeyCount = 3;
 constexpr std::size_t kMaxActionCount = 64;
 constexpr std::uint64_t kMaxPollCount = 200'000;
 constexpr std::array<std::byte, kMaxMessageBytes + 1> kPayload{};
 
-ClusterKey make_key() { return {{std::byte{1}}}; }
+ClusterKey make_key(std::uint32_t index = 0) { return {{static_cast<std::byte>(1 + index)}}; }
 
 class EndpointPair {
  public:
   explicit EndpointPair(ByteView input) : input_(input) {
-    cipher_.add_key(make_key());
+    for (std::uint32_t index = 0; index < kKeyCount; ++index) cipher_.add_key(make_key(index));
     simulation_.set_send_filter(
         [this](const testing::Datagram& datagram) { return filter_datagram(datagram); });
   }
@@ -115,6 +116,13 @@ class EndpointPair {
                                  });
   }
 
+  void change_keys(testing::Node& node) {
+    const std::uint32_t bits = input_.read_byte();
+    node.set_credentials(is_insecure_
+                             ? Credentials::make_insecure()
+                             : Credentials({make_key(bits % kKeyCount), make_key(bits / 4 % kKeyCount)}));
+  }
+
   void run_action() {
     const std::uint32_t bits = input_.read_byte();
     Session& session = sessions_[bits >> 7];
@@ -139,6 +147,9 @@ class EndpointPair {
         break;
       case 6:
         simulation_.set_default_link({.mtu = std::array{9000U, 1280U}[bits >> 7]});
+        break;
+      case 7:
+        change_keys((bits >> 7) != 0 ? server_ : client_);
         break;
       default:
         submit_call(session);

@@ -1,4 +1,5 @@
-// Decodes arbitrary bytes as client frames and as server frames, and reads every decoded byte.
+// Decodes arbitrary bytes as client frames, server frames and handshake parameters, and reads every decoded
+// byte.
 
 #include <algorithm>
 #include <string>
@@ -7,6 +8,7 @@
 #include "crpc/metadata.h"
 #include "fuzz/require.h"
 #include "wire/frame_decoder.h"
+#include "wire/handshake_parameters.h"
 
 namespace crpc::fuzz {
 namespace {
@@ -27,7 +29,7 @@ void check_entry(const detail::RequestEntry& entry) {
 }
 
 void check_entry(const detail::AnswerEntry& entry) {
-  require_property(entry.get_kind() <= detail::AnswerKind::kWaiting, "an answer has a defined kind");
+  require_property(entry.get_kind() <= detail::AnswerKind::kReceiving, "an answer has a defined kind");
 }
 
 template <class Frame>
@@ -62,6 +64,17 @@ void check_decoder(ByteView input, Decoder decode) {
   require_property(is_well_formed == is_at_end, "decoding succeeds exactly if it reaches the end or padding");
 }
 
+void check_handshake_parameters(ByteView input) {
+  const std::optional<detail::HandshakeParameters> parameters = detail::decode_handshake_parameters(input);
+  if (!parameters) return;
+  const detail::Hello hello{.header = {detail::DatagramType::kHello, 0}};
+  const detail::ControlMessage message =
+      detail::encode_handshake_message(detail::get_layout_bytes(hello), *parameters);
+  const std::optional<detail::HandshakeParameters> copy =
+      detail::decode_handshake_parameters(ByteView(message.data(), message.size()).subspan(sizeof(hello)));
+  require_property(copy == parameters, "decoded parameters fit a HELLO, and are encoded exactly");
+}
+
 }  // namespace
 }  // namespace crpc::fuzz
 
@@ -71,5 +84,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       input, [](auto... arguments) { return crpc::detail::decode_client_frames(arguments...); });
   crpc::fuzz::check_decoder(
       input, [](auto... arguments) { return crpc::detail::decode_server_frames(arguments...); });
+  crpc::fuzz::check_handshake_parameters(input);
   return 0;
 }

@@ -47,7 +47,7 @@ class FrameGenerator {
 
   void append_client_frame(std::uint32_t selector) {
     const detail::CallParameters parameters{input_.read_byte() % 5, input_.read_byte() << 8 | 255};
-    switch (selector % 6) {
+    switch (selector % 7) {
       case 0:
         return append_run<detail::RequestsFrame>({payload_bytes_, parameters}, 1 + selector / 64);
       case 1:
@@ -60,6 +60,10 @@ class FrameGenerator {
         return append_frame<detail::CancelFrame>(sequence_, 0U);
       case 4:
         return append_frame<detail::ReleaseFrame>(sequence_, message_bytes_);
+      case 5:
+        payload_bytes_ = (1 + sequence_) * sizeof(detail::KeyProof);
+        append_frame<detail::KeyOfferFrame>(payload_bytes_);
+        return append_payload(selector / 128);
       default:
         return append_frame<detail::PollFrame>(message_bytes_);
     }
@@ -77,6 +81,8 @@ class FrameGenerator {
                                         offset_, payload_bytes_);
         return append_payload(0);
       default:
+        if (selector >= 128)
+          return append_frame<detail::KeyChoiceFrame>(sequence_, detail::KeyProof{offset_, {}});
         return append_frame<detail::TimingFrame>(sequence_, offset_, message_bytes_);
     }
   }

@@ -162,7 +162,7 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
     if (peer.connection != nullptr && peer.connection->get_channel() != nullptr)
       established_connection_ids_.insert(peer.connection->get_id());
     for (const detail::ClientConnection* connection : peer.connections) {
-      if (connection->is_parallel() && !connection->is_successor() && connection->get_channel() != nullptr)
+      if (connection->is_parallel() && connection->get_channel() != nullptr)
         parallel_connection_ids_.insert(connection->get_id());
     }
   }

@@ -67,10 +67,9 @@ TEST_F(HostNameTest, SessionWithoutAConnectionFollowsItsRecordToo) {
   set_record(first);
   open_host_session();
   connect_session();
-  const ClusterKey new_key = ClusterKey::generate();
-  for (testing::Node* node : {&first, &second}) node->set_credentials(Credentials({new_key, key}));
-  client->set_credentials(new_key);  // Closes the connection.
+  client->set_credentials(other_key);  // Closes the connection, because the server lacks that key.
   wait_until([this] { return get_client_statistics().client_connections == 0; });
+  client->set_credentials(key);
   simulation.run_for(16s);
   set_record(second);
   simulation.run_for(16s);
@@ -250,30 +249,13 @@ TEST_F(ServiceNameTest, ChangedNameInAWelcomeFailsAuthentication) {
   start_shard(first, "b", Naming::kNamed);
   drop_filter = [this](RecordedDatagram datagram) {
     if (datagram.get_type() != DatagramType::kWelcome) return false;
-    datagram.bytes.at(sizeof(detail::Welcome) + 1) = 'a';
+    datagram.bytes.at(datagram.bytes.size() - detail::kControlTagBytes - 1) = 'a';
     inject_datagram(datagram);
     return true;
   };
   open_session(first.get_address());
   EXPECT_EQ(run_call(kCustom, "", {.timeout = 10ms}).status, Status::kTimeout);
   EXPECT_GT(get_client_statistics().datagrams_unauthenticated, 0U);
-}
-
-TEST_F(ServiceNameTest, HelloOfAnEarlierReleaseGetsNoNameAndPassesNoExpectation) {
-  start_shard(first, "b", Naming::kNamed);
-  drop_filter = [this](RecordedDatagram datagram) {
-    if (datagram.get_type() != DatagramType::kHello) return false;
-    auto hello = parse_control<detail::Hello>(datagram);
-    hello.features = 0;
-    datagram.bytes = seal_control(hello, key);
-    inject_datagram(datagram);
-    return true;
-  };
-  open_session(first.get_address(), {.service_name = "a"});
-  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kWrongService, "states no service name"));
-  EXPECT_EQ(find_last_datagram(DatagramType::kWelcome).bytes.size(), 97U);
-  open_session(first.get_address());
-  EXPECT_THAT(run_call(kCustom, ""), HasResponse("b"));
 }
 
 TEST_F(ServiceNameTest, NoAnswerIsLargerThanItsHelloAndPaddingCostsOneRoundTrip) {

@@ -99,19 +99,24 @@ TEST_F(ParallelConnectionsTest, OneSessionUsesEveryThreadWithinItsSlots) {
   }
 }
 
-TEST_F(ParallelConnectionsTest, ConnectionsUseTheKeyOfTheFirst) {
+TEST_F(ParallelConnectionsTest, AllConnectionsHaveTheSameKeyOnTheServer) {
   connect_client(4);
   client->set_credentials(Credentials({other_key, key}));
   connect_session();
   const auto key_id = client->get_endpoint().list_connections().at(0).key_id;
   server->set_credentials(Credentials({other_key, key}));
   start_closed_loop(32);
-  for (const bool has_old_key : {true, false}) {
+  for (const bool has_old_key : {false, true}) {
     simulation.run_for(1s);
-    const std::vector<ConnectionInfo> connections = client->get_endpoint().list_connections();
-    EXPECT_GT(connections.size(), 1U);
-    for (const ConnectionInfo& connection : connections) EXPECT_EQ(connection.key_id == key_id, has_old_key);
-    client->set_credentials(Credentials({other_key, key}));
+    std::size_t connection_count = 0;
+    for (std::size_t index = 0; index < 4; ++index) {
+      for (const ConnectionInfo& connection : server->get_endpoint(index).list_connections()) {
+        EXPECT_EQ(connection.key_id == key_id, has_old_key);
+        ++connection_count;
+      }
+    }
+    EXPECT_GT(connection_count, 1U);
+    client->set_credentials(Credentials({key, other_key}));
   }
   stop_closed_loop();
   EXPECT_EQ(success_count, call_count);

@@ -226,12 +226,12 @@ TEST_F(SimulatedPoolTest, BlockedHandlerRefusesNoCallAtMaxConnections) {
   EXPECT_THAT(wait_for_completion(submit_from(0, kEcho, "a")), HasResponse("a"));
 }
 
-TEST_F(SimulatedPoolTest, ClientKeepsItsEntryAfterGivingUpABlockedConnection) {
+TEST_F(SimulatedPoolTest, ClientOfAFullServerKeepsItsBlockedConnection) {
   start_pool({.max_connections = kClientCount / kThreadCount});
   block_first_thread("3000");
   for (int count = 0; count < 300; ++count) submit_from(0, kEcho, "a");
   EXPECT_THAT(wait_for_completion(calls.back()), HasResponse("a"));
-  EXPECT_EQ(get_client(0).get_endpoint().get_statistics().connections_lost, 1U);
+  EXPECT_EQ(get_client(0).get_endpoint().get_statistics().connections_lost, 0U);
 }
 
 TEST_F(SimulatedPoolTest, PauseAfterABlockedHandlerResetsNoCall) {
@@ -260,10 +260,7 @@ TEST_F(SimulatedPoolTest, SlowHandlerAfterAPauseResetsNoCall) {
   EXPECT_THAT(wait_for_completion(slow_call), HasResponse(""));
 }
 
-using KnownIssueBlockedSocketTest = SimulatedPoolTest;
-
-// The blocked connection closes before its successor is confirmed, so the entry is briefly free.
-TEST_F(KnownIssueBlockedSocketTest, OtherClientDoesNotTakeTheEntryOfABlockedConnection) {
+TEST_F(SimulatedPoolTest, OtherClientDoesNotTakeTheEntryOfABlockedConnection) {
   start_pool({.max_connections = kClientCount / kThreadCount});
   const Session other_session = add_client().open_session(*server);
   block_first_thread("1000");
@@ -275,8 +272,7 @@ TEST_F(KnownIssueBlockedSocketTest, OtherClientDoesNotTakeTheEntryOfABlockedConn
     submit_call(kEcho, "b");
     simulation.run_for(10us);
   }
-  const CallResult result = wait_for_completion(call);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "max_connections is 4");
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
 using KnownIssueStuckThreadTest = SimulationTest;

@@ -32,7 +32,8 @@ TEST_F(AuthenticationTest, HelloWithCopiedKeyIdGetsNoAnswer) {
   RecordedDatagram hello = find_last_datagram(DatagramType::kHello);
   datagrams.clear();
   for (const Credentials& credentials : {Credentials(other_key), Credentials::make_insecure()}) {
-    hello.bytes = seal_control(parse_control<detail::Hello>(hello), credentials);
+    hello.bytes = seal_control(parse_control<detail::Hello>(hello), credentials,
+                               parse_parameters<detail::Hello>(hello));
     deliver_datagram(hello);
   }
   EXPECT_EQ(datagrams.size(), 0U);
@@ -49,7 +50,7 @@ TEST_F(AuthenticationTest, VersionMismatchIsNamed) {
   datagram.bytes = seal_control(hello, key);
   inject_datagram(datagram);
   EXPECT_THAT(wait_for_completion(call),
-              match_refusal(Status::kIncompatiblePeer, "needs protocol version 2"));
+              match_refusal(Status::kIncompatiblePeer, "needs protocol version 3"));
 }
 
 TEST_F(AuthenticationTest, PayloadsAndErrorMessagesAreVisibleOnlyWhenInsecure) {

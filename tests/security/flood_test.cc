@@ -1,20 +1,50 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
+
+#include <set>
+
 #include "core/frame_client.h"
 #include "util/file_descriptor.h"
 
 namespace crpc::test {
 namespace {
 
-using FloodTest = SimulationTest;
-
 constexpr Limits kLimits{.max_unconfirmed_connections = 64};
 
-/// Returns 1 to 211 random bytes that start with a valid datagram type.
+/// Returns 1 to 311 random bytes that start with a valid datagram type.
 std::string make_random_datagram(std::size_t index) {
-  constexpr std::string_view kTypes = "\x01\x02\x03\x04\x10\x11";
-  return kTypes[index % kTypes.size()] + make_payload(index % 211, index);
+  constexpr std::string_view kTypes = "\x01\x02\x03\x04\x30\x31";
+  return kTypes[index % kTypes.size()] + make_payload(index % 311, index);
 }
+
+class FloodTest : public SimulationTest {
+ public:
+  /// Returns a HELLO as another client has sent it.
+  RecordedDatagram make_hello(std::uint64_t seed, std::optional<std::uint64_t> retry_token = {}) const {
+    ConnectionRequest request(key, seed);
+    request.parameters.retry_token = retry_token;
+    Address source = client->get_address();
+    ++source.port;
+    return {source, server->get_address(), seal_control(request.hello, key, request.parameters)};
+  }
+
+  /// Each key exchange gives its WELCOME another connection id.
+  std::size_t count_key_exchanges() const {
+    std::set<std::uint64_t> connection_ids;
+    for (const RecordedDatagram& datagram : datagrams) {
+      if (datagram.get_type() == DatagramType::kWelcome)
+        connection_ids.insert(parse_control<detail::Welcome>(datagram).connection_id);
+    }
+    return connection_ids.size();
+  }
+
+  /// Replays HELLOs until the server asks for a retry token, and returns that.
+  std::uint64_t request_retry_token() {
+    for (std::uint64_t seed = 1; seed <= kLimits.max_unconfirmed_connections + 1; ++seed)
+      deliver_datagram(make_hello(seed));
+    return parse_control<detail::Notice>(find_last_datagram(DatagramType::kNotice)).value;
+  }
+};
 
 TEST_F(FloodTest, RandomDatagramsCreateNoStateAndGetNoLargerAnswer) {
   start_nodes();
@@ -35,17 +65,35 @@ TEST_F(FloodTest, RandomDatagramsCreateNoStateAndGetNoLargerAnswer) {
   EXPECT_EQ(get_client_statistics().datagrams_sent, 0U);
 }
 
+TEST_F(FloodTest, ReplaysOfOneHelloCauseOneKeyExchange) {
+  start_nodes({.thread_count = 2});
+  RecordedDatagram hello = make_hello(1);
+  for (int index = 0; index < 1000; ++index, ++hello.source.port) deliver_datagram(hello);
+  EXPECT_EQ(count_key_exchanges(), 1U);
+  connect_session();
+  hello = find_last_datagram(DatagramType::kHello);
+  for (int index = 0; index < 1000; ++index, ++hello.source.port) deliver_datagram(hello);
+  EXPECT_EQ(count_key_exchanges(), 2U);
+}
+
 TEST_F(FloodTest, ReplayedHellosAreBoundedAndEvictNoClient) {
-  for (const Limits& limits : {kLimits, Limits{.max_connections = 66}}) {
+  for (const auto& [limits, replay_limit] :
+       {std::pair(kLimits, 64U), {Limits{.max_connections = 66}, 65U}, {Limits{}, 256U}}) {
     start_nodes({.limits = limits});
     const TrackedCall& existing = start_deferred_call();
-    RecordedDatagram hello = find_last_datagram(DatagramType::kHello);
-    for (int index = 0; index < 5000; ++index, ++hello.source.port) inject_datagram(hello, index * 1us);
+    datagrams.clear();
+    for (int seed = 0; seed < 500; ++seed) {
+      const RecordedDatagram hello = make_hello(seed);
+      for (int round = 0; round < 10; ++round) inject_datagram(hello, (500 * round + seed) * 1us);
+    }
     simulation.run_for(1ms);
     const Session existing_session = std::exchange(session, add_client().open_session(*server));
     EXPECT_THAT(run_call(kEcho, "a", {.timeout = 1ms}), HasResponse("a"));
-    EXPECT_FALSE(simulation.run_until([&] { return get_server_statistics().server_connections > 66; }, 10ms));
-    EXPECT_EQ(get_server_statistics().server_connections, 66U);
+    EXPECT_FALSE(simulation.run_until(
+        [&] { return get_server_statistics().server_connections > limits.max_connections; }, 10ms));
+    // The new client may have evicted one replay, which can then take the freed entry.
+    EXPECT_LE(count_key_exchanges(), replay_limit + 2);
+    EXPECT_GE(count_key_exchanges(), replay_limit + 1);
     deferred_calls.back().respond(as_bytes("b"));
     EXPECT_THAT(wait_for_completion(existing), HasResponse("b"));
     simulation.run_for(5s);
@@ -53,20 +101,50 @@ TEST_F(FloodTest, ReplayedHellosAreBoundedAndEvictNoClient) {
   }
 }
 
+TEST_F(FloodTest, ReplayedHellosEvictNoUnconfirmedConnection) {
+  start_nodes({.limits = kLimits});
+  drop_datagrams(DatagramType::kClientData);
+  const TrackedCall& call = submit_call(kEcho, "a");
+  wait_until([&] { return get_client_statistics().handshakes_completed == 1; });
+  for (int seed = 0; seed < 100; ++seed) deliver_datagram(make_hello(seed));
+  drop_filter = {};
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
+}
+
+TEST_F(FloodTest, RetryTokenExpiresAndIsValidOnlyForItsServer) {
+  start_nodes({.limits = kLimits});
+  const std::uint64_t token = request_retry_token();
+  deliver_datagram(make_hello(100, token));
+  EXPECT_EQ(count_key_exchanges(), 65U);
+  simulation.run_for(4100ms);
+  deliver_datagram(make_hello(101, token));
+  EXPECT_EQ(count_key_exchanges(), 65U);
+  const std::uint64_t later_token = request_retry_token();
+  server->restart();
+  request_retry_token();
+  datagrams.clear();
+  deliver_datagram(make_hello(102, later_token));
+  EXPECT_EQ(count_key_exchanges(), 0U);
+}
+
 TEST_F(FloodTest, ClientEvictedBeforeConfirmationReconnectsWithoutError) {
   start_nodes({.limits = kLimits});
+  const std::uint64_t token = request_retry_token();
+  drop_datagrams(DatagramType::kClientData);
   const TrackedCall& call = submit_call(kEcho, "a");
-  const RecordedDatagram hello = wait_for_datagram();
-  ASSERT_EQ(wait_for_datagram().get_type(), DatagramType::kWelcome);
-  for (int count = 0; count < 100; ++count) inject_datagram(hello);
+  wait_until([&] { return get_client_statistics().handshakes_completed == 1; });
+  for (int seed = 100; seed < 200; ++seed) deliver_datagram(make_hello(seed, token));
+  drop_filter = {};
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
   EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
 }
 
 TEST_F(FloodTest, LoopbackServerServesNewClientsDuringFlood) {
   start_nodes();
-  connect_session();
-  const std::string hello = find_last_datagram(DatagramType::kHello).bytes;
+  std::vector<std::string> hellos;
+  hellos.reserve(100);
+  for (int seed = 0; seed < 100; ++seed) hellos.push_back(make_hello(seed).bytes);
 
   Endpoint listener({.listen = "127.0.0.1:0",
                      .credentials = key,
@@ -80,7 +158,8 @@ TEST_F(FloodTest, LoopbackServerServesNewClientsDuringFlood) {
   std::size_t datagram_count = 0;
   const auto send_burst = [&] {
     for (int count = 0; count < 40; ++count, ++datagram_count) {
-      const std::string bytes = count % 2 == 0 ? hello : make_random_datagram(datagram_count / 2);
+      const std::string bytes = count % 2 == 0 ? hellos[datagram_count / 2 % hellos.size()]
+                                               : make_random_datagram(datagram_count / 2);
       ASSERT_GT(send(sender.get(), bytes.data(), bytes.size(), 0), 0);
     }
   };

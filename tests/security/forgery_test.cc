@@ -154,7 +154,8 @@ TEST_F(ForgeryTest, ResetNeedsKeyAndUnansweredPacket) {
                               .connection_id = header.connection_id,
                               .packet_number = header.packet_number,
                               .datagram_suffix = detail::get_datagram_suffix(as_bytes(cause.bytes))};
-    return RecordedDatagram{cause.destination, cause.source, seal_control(reset, credentials)};
+    return RecordedDatagram{cause.destination, cause.source,
+                            append_control_tag(as_text(detail::get_layout_bytes(reset)), credentials)};
   };
   const RecordedDatagram answered = find_last_datagram(DatagramType::kClientData);
   submit_call(kEcho, "a");
@@ -193,10 +194,11 @@ TEST_F(ForgeryTest, ForgedNoticesAndInsecureWelcomeFailNoCall) {
   RecordedDatagram datagram = intercept_datagram(DatagramType::kWelcome);
   auto welcome = parse_control<detail::Welcome>(datagram);
   const detail::KeyId key_id = std::exchange(welcome.header.key_id, detail::kInsecureKeyId);
-  datagram.bytes = seal_control(welcome, Credentials::make_insecure());
+  datagram.bytes =
+      seal_control(welcome, Credentials::make_insecure(), parse_parameters<detail::Welcome>(datagram));
   expect_rejection(datagram);
   const auto deliver_notices = [&] {
-    for (std::uint8_t reason = 0; reason < 8; ++reason) {
+    for (std::uint8_t reason = 0; reason <= 9; ++reason) {
       for (const detail::KeyId id : {key_id, detail::kInsecureKeyId}) {
         const detail::Notice notice{{DatagramType::kNotice, id},
                                     welcome.handshake,

@@ -1,11 +1,11 @@
 #include <cstring>
 
-#include "security/key_search_fixture.h"
+#include "core/frame_client.h"
 
 namespace crpc::test {
 namespace {
 
-class ManyKeysTest : public KeySearchTest {
+class ManyKeysTest : public SimulationTest {
  public:
   static std::vector<ClusterKey> make_keys(std::uint32_t key_count) {
     std::vector<ClusterKey> keys;
@@ -31,43 +31,50 @@ TEST_F(ManyKeysTest, ClientOfAServerWithOneKeyPerClientReconnectsAtOnce) {
   EXPECT_GE(get_server_statistics().resets_sent, 40U);
 }
 
-TEST_F(ManyKeysTest, ClientWithOneKeyPerServiceConnectsWithItsLastKey) {
-  const std::vector<ClusterKey> keys = make_keys(100);
-  start_nodes({.credentials = keys.back()}, {.credentials = Credentials(keys)});
-  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 50ms}), HasResponse("a"));
+TEST_F(ManyKeysTest, EighthKeyCostsOneRoundTripAndOnlyTheFirstConnection) {
+  simulation.set_default_link({.latency = 10ms});
+  std::vector<ClusterKey> server_keys = make_keys(1000);
+  server_keys.erase(server_keys.begin(), server_keys.begin() + 7);
+  start_nodes({.credentials = Credentials(server_keys)}, {.credentials = Credentials(make_keys(8))});
+  const auto count_round_trips = [this] {
+    const TimePoint start_time = simulation.get_time();
+    EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+    return (simulation.get_time() - start_time) / 20ms;
+  };
+  EXPECT_EQ(count_round_trips(), 4);  // HELLO twice, the confirmation and the call.
+  server->restart();
+  ASSERT_EQ(run_call(kEcho, "a").status, Status::kServerRestarted);
+  EXPECT_EQ(count_round_trips(), 3);
 }
 
-/// The parameter tells whether the server rejects one key at a time, as earlier releases do.
-class ServerReleaseTest : public ManyKeysTest, public ::testing::WithParamInterface<bool> {
- public:
-  void SetUp() override {
-    simulation.set_default_link({.latency = 5ms});
-    if (GetParam()) remove_rejection_ranges(5ms);
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(ManyKeys, ServerReleaseTest, ::testing::Bool());
-
-TEST_P(ServerReleaseTest, NextCallContinuesTheSearchForAKey) {
-  const std::vector<ClusterKey> keys = make_keys(12);
-  // With 1,000 further keys on the server, each range that it rejects holds only one key of the client.
-  std::vector<ClusterKey> server_keys = make_keys(GetParam() ? 12 : 1012);
-  server_keys.erase(server_keys.begin(), server_keys.begin() + 11);
-  start_nodes({.credentials = Credentials(server_keys), .tuning = {.idle_timeout = 1s}},
-              {.credentials = Credentials(keys)});
-  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 95ms}), match_refusal(Status::kTimeout, "rejected 9 so far"));
-  simulation.run_for(2s);
-  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 95ms}), HasResponse("a"));
-  simulation.run_for(2s);
-  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 50ms}), HasResponse("a"));
+TEST_F(ManyKeysTest, AddedKeyDelaysNoCallToAServerWithManyKeys) {
+  simulation.set_default_link({.latency = 10ms});
+  std::vector<ClusterKey> server_keys = make_keys(1000);
+  server_keys.erase(server_keys.begin(), server_keys.begin() + 7);
+  std::vector<ClusterKey> client_keys = make_keys(8);
+  start_nodes({.credentials = Credentials(server_keys)}, {.credentials = Credentials(client_keys)});
+  connect_session();
+  client_keys.push_back({key.bytes, "shard"});
+  client->set_credentials(Credentials(client_keys));
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 21ms}), HasResponse("a"));
 }
 
-TEST_P(ServerReleaseTest, RotationOfALaterKeyDelaysNoCall) {
-  const std::vector<ClusterKey> keys = make_keys(9);
-  const ClusterKey& old_key = keys[7];
-  const ClusterKey& new_key = keys[8];
+TEST_F(ManyKeysTest, KeyBeyondTheEighthIsNotOfferedAndTheErrorNamesTheLimit) {
+  const std::vector<ClusterKey> keys = make_keys(400);
+  start_nodes({.credentials = keys[8]}, {.credentials = Credentials(keys)});
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 100ms}),
+              match_refusal(Status::kAuthenticationFailed,
+                            "none of the first 8 of this endpoint's 400 cluster keys"));
+  EXPECT_LE(std::ranges::count(datagrams, DatagramType::kHello, &RecordedDatagram::get_type), 8);
+}
+
+TEST_F(ManyKeysTest, RotationOfALaterKeyDelaysNoCall) {
+  simulation.set_default_link({.latency = 5ms});
+  const std::vector<ClusterKey> keys = make_keys(8);
+  const ClusterKey& old_key = keys[6];
+  const ClusterKey& new_key = keys[7];
   const auto make_client_keys = [&](std::vector<ClusterKey> own_keys) {
-    own_keys.insert(own_keys.begin(), keys.begin(), keys.begin() + 7);
+    own_keys.insert(own_keys.begin(), keys.begin(), keys.begin() + 6);
     return Credentials(own_keys);
   };
   start_nodes({.credentials = old_key}, {.credentials = make_client_keys({old_key})});

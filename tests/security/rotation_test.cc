@@ -30,7 +30,7 @@ TEST_F(RotationTest, RotationUnderLoadAndLossFailsNoCall) {
         submit_load();
       }
     }
-    EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
+    EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
   }
   for (std::size_t index = 0; index < calls.size(); ++index) {
     ASSERT_THAT(wait_for_completion(calls[index]),
@@ -43,24 +43,12 @@ TEST_F(RotationTest, RetiredKeyStopsWorkingAndRunningCallFinishes) {
   start_nodes();
   const TrackedCall& running = start_deferred_call("", {.timeout = 10s});
   server->set_credentials(new_key);
-  simulation.run_for(1ms);
+  EXPECT_THAT(run_call(kEcho, ""), match_refusal(Status::kAuthenticationFailed, "retired"));
   EXPECT_THAT(run_call(kEcho, ""), match_refusal(Status::kAuthenticationFailed, "accepts none"));
   deferred_calls.at(0).respond(as_bytes("a"));
   EXPECT_THAT(wait_for_completion(running), HasResponse("a"));
   simulation.run_for(1ms);
   EXPECT_EQ(get_server_statistics().server_connections, 0U);
-}
-
-TEST_F(RotationTest, ClientThatMissesRetirementIsRefusedAfterGracePeriod) {
-  start_nodes();
-  connect_session();
-  simulation.run_for(300ms);  // The client flushes its watermark, and is idle afterwards.
-  drop_datagrams(DatagramType::kServerData);
-  server->set_credentials(new_key);
-  simulation.run_for(501ms);
-  drop_filter = {};
-  EXPECT_THAT(run_call(kEcho, ""), match_refusal(Status::kAuthenticationFailed, "retired"));
-  EXPECT_EQ(execution_count, 0U);
 }
 
 TEST_F(RotationTest, RestoredKeyWorksOnItsEarlierConnections) {
@@ -76,20 +64,20 @@ TEST_F(RotationTest, RestoredKeyWorksOnItsEarlierConnections) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
-TEST_F(RotationTest, RequestThatIsIncompleteAfterTheGracePeriodIsRefused) {
+TEST_F(RotationTest, RequestThatIsIncompleteWhenItsKeyIsDroppedIsRefused) {
   start_nodes();
   connect_session();
   const TrackedCall& call = submit_call(kEcho, make_payload(4'000'000), {.timeout = 10s});
   wait_until([&] { return get_server_statistics().datagrams_received > 20; });
   client->pause();
   server->set_credentials(new_key);
-  simulation.run_for(501ms);
+  simulation.run_for(1ms);
   client->resume();
   EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kAuthenticationFailed, "retired"));
   EXPECT_EQ(execution_count, 0U);
 }
 
-TEST_F(RotationTest, CallsDoNotWaitForTheConnectionWithTheNewKey) {
+TEST_F(RotationTest, CallsDoNotWaitForTheProofOfTheNewKey) {
   simulation.set_default_link({.latency = 5ms});
   start_nodes({.credentials = Credentials({key, new_key})});
   connect_session();
@@ -100,7 +88,7 @@ TEST_F(RotationTest, CallsDoNotWaitForTheConnectionWithTheNewKey) {
   }
   for (std::size_t index = 1; index < calls.size(); ++index)
     ASSERT_THAT(wait_for_completion(calls[index]), HasResponse("a"));
-  EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
   EXPECT_EQ(get_client_statistics().client_connections, 1U);
 }
 
@@ -155,7 +143,7 @@ TEST_F(IdentityChangeTest, EndpointWithUnnamedKeysChangesItsIdentityBeforeTheFir
   EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
 }
 
-TEST_F(IdentityChangeTest, IdleEndpointLearnsThatItsServerHasNamedAKey) {
+TEST_F(IdentityChangeTest, IdleEndpointChangesToAKeyThatItsServerHasAdded) {
   const ClusterKey unnamed_key{admin_key.bytes};
   server->set_credentials(unnamed_key);
   start_client(unnamed_key);
@@ -170,6 +158,23 @@ TEST_F(IdentityChangeTest, IdleEndpointLearnsThatItsServerHasNamedAKey) {
   EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
 }
 
+TEST_F(IdentityChangeTest, NoCallKeepsTheOldIdentityAfterAnyLossOrOverlappingChanges) {
+  start_client(admin_key);
+  connect_session();
+  simulation.set_default_link({.latency = 200us, .faults = {.loss = 0.3, .duplicate = 0.1, .reorder = 0.2}});
+  for (int round = 0; round < 400; ++round) {
+    for (int count = 0; count <= round % 3; ++count) {
+      const bool is_admin = (round + count - round % 3) % 2 != 0;
+      client->set_credentials(is_admin ? Credentials({admin_key, reader_key})
+                                       : Credentials({reader_key, admin_key}));
+      simulation.run_for(round % 7 * 50us);
+    }
+    ASSERT_THAT(run_call(kCustom, "", {.timeout = 10s}), HasResponse(round % 2 != 0 ? "admin" : "reader"))
+        << "round " << round;
+  }
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
+}
+
 TEST_F(IdentityChangeTest, RotationOfANamedKeyDelaysNoCall) {
   const ClusterKey next_key{{std::byte{3}}, "admin"};
   start_client(admin_key);
@@ -179,7 +184,7 @@ TEST_F(IdentityChangeTest, RotationOfANamedKeyDelaysNoCall) {
   EXPECT_THAT(run_call(kCustom, "", {.timeout = 15ms}), HasResponse("admin"));
 }
 
-TEST_F(RotationTest, ConnectionWithTheNewKeyKeepsTheWindows) {
+TEST_F(RotationTest, KeyChangeKeepsTheWindows) {
   simulation.set_default_link({.latency = 5ms});
   start_nodes({.credentials = Credentials({key, new_key})}, {}, {.slot_count = 1024});
   const std::string request = make_payload(400);
@@ -195,18 +200,7 @@ TEST_F(RotationTest, ConnectionWithTheNewKeyKeepsTheWindows) {
   submit_load(20ms);
   for (std::size_t index = 0; index < calls.size(); ++index)
     ASSERT_EQ(wait_for_completion(calls[index]).status, Status::kOk) << "call " << index;
-  EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
-}
-
-TEST_F(RotationTest, OldKeyIsLeftAlthoughTheHandshakeWithTheNewOneFails) {
-  start_nodes({.credentials = Credentials({key, new_key})});
-  connect_session();
-  drop_datagrams(DatagramType::kHello);
-  client->set_credentials(Credentials({new_key, key}));
-  simulation.run_for(2s);
-  EXPECT_EQ(get_server_statistics().server_connections, 0U);
-  drop_filter = {};
-  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
 }
 
 TEST_F(RotationTest, RotationsAtMaxConnectionsOfSeveralThreadsFailNoCall) {

@@ -9,7 +9,6 @@ namespace {
 /// A response of up to this size fits one datagram at every MTU.
 constexpr std::size_t kMaxAlwaysSmallBytes = 400;
 constexpr std::size_t kTimingFrameBytes = 15;
-constexpr Duration kKeyGracePeriod = 500ms;
 
 /// Returns pseudo-random bytes that differ for each `stream_index`.
 ByteView get_pattern(std::size_t stream_index, std::size_t size) {
@@ -242,16 +241,14 @@ void CallHistory::check_execution(CallRecord& call, const CallResult& result) {
   }
 }
 
-// Either the call outlasted the grace period of its retired key, or it timed out after a HELLO that was
-// in flight during the retirement.
+// Either the server has since dropped every key that the client offered when it transmitted the call, or the
+// call timed out after a HELLO that was in flight during the rotation.
 bool CallHistory::is_overtaken_by_key_rotation(const CallRecord& call) const {
   if (!cluster_.has_retired_key) return false;
   if (!call.addressed_generation) return call.session->client.endpoint->get_time() >= call.deadline;
-  const Machine& server = *call.session->server;
-  const auto entry = server.key_retirements.find(call.key_id);
-  const TimePoint now = cluster_.get_local_time(server);
-  return entry != server.key_retirements.end() &&
-         now - std::max(entry->second, call.submit_time) >= kKeyGracePeriod;
+  return std::ranges::all_of(call.offered_key_ids, [&](detail::KeyId id) {
+    return call.session->server->dropped_key_ids.contains(id);
+  });
 }
 
 // The clocks of all machines start together, and only jump forward.

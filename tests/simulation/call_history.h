@@ -84,7 +84,7 @@ struct CallRecord {
   /// The server process that issued the connection on which the request was transmitted.
   std::optional<std::uint32_t> addressed_generation;
   /// The key of that connection.
-  detail::KeyId key_id{};
+  std::vector<detail::KeyId> offered_key_ids{};
   bool has_run = false;
   bool is_answered = false;
   bool is_declared_not_executed = false;

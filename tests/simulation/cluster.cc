@@ -157,7 +157,6 @@ void Cluster::terminate_process(Machine& machine, bool is_crash) {
   if (!is_crash) machine.exited_generations.insert(machine.generation);
   ++machine.generation;
   machine.stalls.clear();
-  machine.successors.clear();
   machine.deferring_methods.clear();
   machine.unforeseen_deferral_count = 0;
   machine.is_draining = false;

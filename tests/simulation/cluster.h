@@ -32,8 +32,8 @@ struct Machine {
   /// The generations that ended with an exit and not with a crash.
   std::set<std::uint32_t> exited_generations{};
   Duration clock_offset{};
-  /// The local time at which the machine dropped each key.
-  std::map<detail::KeyId, TimePoint> key_retirements{};
+  /// The keys that the machine has dropped in a rotation.
+  std::set<detail::KeyId> dropped_key_ids{};
   /// For each thread, the local time at the end of its last pause, clock jump or stall.
   std::vector<TimePoint> stall_ends{};
   /// The local time at the end of the last pause.
@@ -49,14 +49,6 @@ struct Machine {
   /// Every detail::Peer::id that one of its endpoints has used.
   std::set<std::uint64_t> peer_ids{};
 
-  /// The client connection ids of the handshakes that named one predecessor, and of those that then sent
-  /// data.
-  struct Successors {
-    std::set<std::uint64_t> client_ids;
-    std::set<std::uint64_t> confirmed_client_ids;
-  };
-  /// By the id of each connection of this generation that a HELLO named as its predecessor.
-  std::map<std::uint64_t, Successors> successors{};
   /// The methods that this generation has deferred, and how many first did while a thread was at
   /// max_deferred_calls.
   std::set<MethodId> deferring_methods{};
@@ -68,14 +60,6 @@ struct Machine {
   bool is_drained() const;
   bool has_incoming_connections() const;
   std::size_t count_threads_at_deferral_limit() const;
-  /// max_connections excludes them. A handshake replaces one: its predecessor, or a confirmed successor of
-  /// that.
-  std::size_t count_replaced_connections() const {
-    std::size_t count = 0;
-    for (const auto& [id, entry] : successors)
-      count += std::min(entry.client_ids.size(), 1 + entry.confirmed_client_ids.size());
-    return count;
-  }
   bool has_small_memory() const {
     return options.limits.max_server_memory_bytes < Limits{}.max_server_memory_bytes;
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "crypto/key_log.h"
+
 namespace crpc::simulation {
 
 using detail::DatagramType;
@@ -9,7 +11,11 @@ using detail::DataHeader;
 
 DatagramCipher::DatagramCipher(bool is_insecure) : protector_(is_insecure) {
   key_rings_.emplace_back(Credentials::make_insecure());
+  detail::set_thread_key_observer(
+      [this](std::uint64_t id, const detail::ConnectionKeys& keys) { server_keys_[id] = keys; });
 }
+
+DatagramCipher::~DatagramCipher() { detail::set_thread_key_observer(nullptr); }
 
 const detail::KeyRing& DatagramCipher::get_key_ring(detail::KeyId key_id) const {
   for (const detail::KeyRing& ring : key_rings_) {
@@ -19,12 +25,10 @@ const detail::KeyRing& DatagramCipher::get_key_ring(detail::KeyId key_id) const 
 }
 
 const detail::ConnectionKeys& DatagramCipher::add_connection(const detail::Welcome& welcome) {
-  const detail::KeyId key_id = welcome.header.key_id;
-  const detail::ConnectionKeys keys = get_key_ring(key_id).derive_keys(
-      key_id, welcome.handshake.client_nonce, welcome.server_nonce, detail::Role::kClient);
+  const detail::ConnectionKeys& keys = server_keys_.at(welcome.connection_id);
   connection_indices_.emplace(welcome.connection_id, connections_.size());
   connection_indices_.emplace(welcome.handshake.client_connection_id, connections_.size());
-  return connections_.emplace_back(Connection{keys, {keys.receive_key, keys.send_key}}).client_keys;
+  return connections_.emplace_back(Connection{{keys.receive_key, keys.send_key}, keys}).client_keys;
 }
 
 std::optional<DatagramCipher::OpenedDatagram> DatagramCipher::open_datagram(ByteView datagram) {

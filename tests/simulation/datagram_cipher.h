@@ -11,7 +11,8 @@
 
 namespace crpc::simulation {
 
-/// Opens and seals the datagrams of other endpoints, with keys derived from the WELCOMEs that it is shown.
+/// Opens and seals the datagrams of other endpoints, with the keys that the servers of this thread report. A
+/// thread has one cipher at a time.
 class DatagramCipher {
  public:
   struct OpenedDatagram {
@@ -22,6 +23,9 @@ class DatagramCipher {
   };
 
   explicit DatagramCipher(bool is_insecure);
+  DatagramCipher(const DatagramCipher&) = delete;
+  DatagramCipher& operator=(const DatagramCipher&) = delete;
+  ~DatagramCipher();
 
   void add_key(const ClusterKey& key) { key_rings_.emplace_back(Credentials(key)); }
   /// Adds the connection with the next index, and returns the keys of its client.
@@ -42,6 +46,8 @@ class DatagramCipher {
 
   detail::PacketProtector protector_;
   std::vector<detail::KeyRing> key_rings_;
+  /// By the id that the server issued.
+  std::map<std::uint64_t, detail::ConnectionKeys> server_keys_;
   std::deque<Connection> connections_;
   /// By the id of either side. Copies of one HELLO create several connections with the same client id.
   std::multimap<std::uint64_t, std::size_t> connection_indices_;

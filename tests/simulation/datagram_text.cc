@@ -32,6 +32,8 @@ std::string describe_type(FrameType type) {
                                                        {FrameType::kMtuReply, "MTU_REPLY"},
                                                        {FrameType::kPathChallenge, "PATH_CHALLENGE"},
                                                        {FrameType::kPathResponse, "PATH_RESPONSE"},
+                                                       {FrameType::kKeyOffer, "KEY_OFFER"},
+                                                       {FrameType::kKeyChoice, "KEY_CHOICE"},
                                                        {FrameType::kFingerprint, "FINGERPRINT"}};
   return kNames.contains(type) ? kNames.at(type) : fmt::format("type={}", static_cast<int>(type));
 }
@@ -41,7 +43,7 @@ std::string describe_entry(const detail::RequestEntry& entry) {
 }
 
 std::string describe_entry(const detail::AnswerEntry& entry) {
-  constexpr std::array kNames{"RESPONSE", "FAILURE", "REFUSAL", "PENDING", "RECEIVING", "WAITING"};
+  constexpr std::array kNames{"RESPONSE", "FAILURE", "REFUSAL", "PENDING", "RECEIVING"};
   const char* name = kNames.at(static_cast<std::size_t>(entry.get_kind()));
   if (entry.get_kind() != detail::AnswerKind::kRefusal) return name;
   return fmt::format("{}({})", name, static_cast<int>(entry.get_payload().front()));
@@ -96,9 +98,9 @@ std::string describe_datagram(DatagramCipher& cipher, ByteView datagram) {
   if (const auto opened = cipher.open_datagram(datagram)) return describe_data(*opened);
   if (const auto* hello = read_layout<detail::Hello>(datagram);
       hello != nullptr && has_type(datagram, DatagramType::kHello)) {
-    return fmt::format("HELLO purpose={} client_id={:x} predecessor_id={:x}",
-                       static_cast<int>(hello->purpose), std::uint64_t{hello->handshake.client_connection_id},
-                       std::uint64_t{hello->predecessor_id});
+    return fmt::format("HELLO purpose={} client_id={:x} key_id={:x}", static_cast<int>(hello->purpose),
+                       std::uint64_t{hello->handshake.client_connection_id},
+                       detail::KeyId{hello->header.key_id});
   }
   if (const auto* notice = read_layout<detail::Notice>(datagram);
       notice != nullptr && has_type(datagram, DatagramType::kNotice)) {

@@ -347,7 +347,7 @@ void FaultInjector::inject_key_rotation(Machine& /*machine*/) {
     if (rotation_step_ == 2 * machine_count) cluster_.has_retired_key = true;
     if (rotation_step_ >= 2 * machine_count) {
       const detail::KeyId key_id = detail::KeyRing(Credentials(old_key_)).get_key_ids().front();
-      machine.key_retirements[key_id] = cluster_.get_local_time(machine);
+      machine.dropped_key_ids.insert(key_id);
     }
     rotation_step_ = (rotation_step_ + 1) % (phases.size() * machine_count);
     if (rotation_step_ == 0) cluster_.count_event("cluster", "completed_key_rotation");

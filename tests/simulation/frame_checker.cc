@@ -77,6 +77,13 @@ FrameChecker::TransmittedCall* FrameChecker::find_call(std::uint64_t sequence) {
   return entry != calls_.end() ? &entry->second : nullptr;
 }
 
+void FrameChecker::check_frame(const detail::KeyOfferFrame& frame) {
+  cluster_.count_event("wire", "key_offer");
+  offered_key_ids_.clear();
+  for (ByteView bytes = get_payload(frame); !bytes.empty(); bytes = bytes.subspan(sizeof(detail::KeyProof)))
+    offered_key_ids_.push_back(detail::read_layout<detail::KeyProof>(bytes)->key_id);
+}
+
 FrameChecker::TransmittedCall* FrameChecker::add_call(std::uint64_t sequence, std::uint32_t session_index,
                                                       MethodId method, ByteView request_prefix) {
   CallRecord* record = history_.find_call(method, request_prefix);
@@ -85,7 +92,7 @@ FrameChecker::TransmittedCall* FrameChecker::add_call(std::uint64_t sequence, st
   cluster_.require(!record->addressed_generation, "identity",
                    "call {} was transmitted with a second connection or sequence", record->index);
   record->addressed_generation = server_generation_;
-  record->key_id = key_id_;
+  record->offered_key_ids = offered_key_ids_;
 
   const std::uint64_t window_end = watermark_ + (std::uint64_t{1} << delivered_window_order_);
   cluster_.require(sequence >= watermark_ && sequence < window_end, "window",

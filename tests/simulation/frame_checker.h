@@ -18,9 +18,7 @@ class FrameChecker {
         credits_(credits),
         connection_index_(connection_index),
         server_generation_(server_generation),
-        key_id_(key_id) {}
-
-  std::uint32_t get_server_generation() const { return server_generation_; }
+        offered_key_ids_{key_id} {}
 
   // Each `plaintext` is well-formed.
   void check_client_packet(std::uint64_t packet_number, ByteView plaintext);
@@ -58,6 +56,7 @@ class FrameChecker {
   void check_frame(const detail::PullFrame& frame);
   void check_frame(const detail::CancelFrame& frame);
   void check_frame(const detail::ReleaseFrame& frame);
+  void check_frame(const detail::KeyOfferFrame& frame);
   /// Ignores a frame that names no call.
   template <class Frame>
   void check_frame(const Frame& frame) {
@@ -85,7 +84,8 @@ class FrameChecker {
   CreditChecker& credits_;
   std::size_t connection_index_;
   std::uint32_t server_generation_;
-  detail::KeyId key_id_;
+  /// Of the latest KEY_OFFER, or else of the handshake.
+  std::vector<detail::KeyId> offered_key_ids_;
   /// By sequence.
   std::map<std::uint64_t, TransmittedCall> calls_;
   /// By the number of their packet, until the server acknowledges it.

@@ -19,9 +19,7 @@ void check_limits(Cluster& cluster, CallHistory& history, const Process& process
   check_gauge("server_memory_bytes", statistics.server_memory_bytes, limits.max_server_memory_bytes);
   check_gauge("deferred_calls", statistics.deferred_calls,
               limits.max_deferred_calls + process.machine->unforeseen_deferral_count);
-  check_gauge("server_connections", statistics.server_connections,
-              limits.max_connections +
-                  std::min(limits.max_connections, process.machine->count_replaced_connections()));
+  check_gauge("server_connections", statistics.server_connections, limits.max_connections);
   // A single response may exceed the limit.
   const auto is_only_response = [&](const CallRecord& call) {
     return call.is_answered && !call.is_finished() &&

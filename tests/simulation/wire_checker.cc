@@ -4,6 +4,7 @@
 
 #include "simulation/datagram_text.h"
 #include "wire/frame_decoder.h"
+#include "wire/handshake_parameters.h"
 
 namespace crpc::simulation {
 namespace {
@@ -49,11 +50,6 @@ void WireChecker::check_sent_datagram(const testing::Datagram& datagram) {
     check_data(datagram);
   } else if (!has_type(datagram.bytes, DatagramType::kHello)) {
     check_control_reply(datagram);
-  } else if (const std::uint64_t id = read_layout<detail::Hello>(datagram.bytes)->predecessor_id; id != 0) {
-    Machine& server = cluster_.get_machine(datagram.destination);
-    const auto predecessor = std::ranges::find(connections_, id, &Connection::id);
-    if (predecessor != connections_.end() && predecessor->frames.get_server_generation() == server.generation)
-      server.successors[id].client_ids.insert(get_client_connection_id(datagram.bytes));
   }
 }
 
@@ -84,8 +80,13 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
   if (!has_type(datagram.bytes, DatagramType::kWelcome)) return;
 
   const auto& welcome = *read_layout<detail::Welcome>(datagram.bytes);
-  cluster_.require(connection_ids_.insert(welcome.connection_id).second, "connection-id",
-                   "connection id {:x} was issued twice", std::uint64_t{welcome.connection_id});
+  // A repeated HELLO gets its first WELCOME again.
+  const std::string key_exchange(
+      as_text(*detail::read_handshake_parameters<detail::Welcome>(datagram.bytes)->key_exchange));
+  const auto [entry, is_new] = key_exchanges_.emplace(welcome.connection_id, key_exchange);
+  cluster_.require(entry->second == key_exchange, "connection-id", "connection id {:x} was issued twice",
+                   std::uint64_t{welcome.connection_id});
+  if (!is_new) return cluster_.count_event("wire", "repeated_welcome");
   const detail::ConnectionKeys& keys = cluster_.cipher.add_connection(welcome);
   cluster_.require(
       traffic_keys_.insert(keys.send_key).second && traffic_keys_.insert(keys.receive_key).second, "nonce",
@@ -94,7 +95,6 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
       {{datagram.destination},
        datagram.source,
        welcome.connection_id,
-       welcome.handshake.client_connection_id,
        FrameChecker(cluster_, history_, credits_, connections_.size(),
                     cluster_.get_machine(datagram.source).generation, welcome.header.key_id)});
 }
@@ -106,10 +106,6 @@ void WireChecker::check_data(const testing::Datagram& datagram) {
   Connection& connection = connections_[opened->connection_index];
   const bool is_from_client = opened->header.type == DatagramType::kClientData;
   if (is_from_client) {
-    for (auto& [id, entry] : cluster_.get_machine(datagram.destination).successors) {
-      if (entry.client_ids.contains(connection.client_id))
-        entry.confirmed_client_ids.insert(connection.client_id);
-    }
     connection.client = &cluster_.get_machine(datagram.source);
     cluster_.require(datagram.destination == connection.server || cluster_.may_impersonate_server,
                      "server-identity",

@@ -21,7 +21,6 @@ class WireChecker {
     std::set<Address> validated_addresses;
     Address server;
     std::uint64_t id;
-    std::uint64_t client_id;
     FrameChecker frames;
     std::uint64_t client_packet_number = 0;
     std::uint64_t server_packet_number = 0;
@@ -50,7 +49,8 @@ class WireChecker {
   CallHistory& history_;
   CreditChecker credits_{cluster_};
   std::deque<Connection> connections_;
-  std::set<std::uint64_t> connection_ids_;
+  /// The server's Noise message for each connection id.
+  std::map<std::uint64_t, std::string> key_exchanges_;
   std::set<detail::TrafficKey> traffic_keys_;
   /// By what the reply repeats: the client's connection id or the datagram's suffix.
   std::unordered_multimap<std::uint64_t, Stimulus> stimuli_;

@@ -1,8 +1,8 @@
--- Wireshark dissector for version 2 of the crpc protocol (docs/protocol.md).
+-- Wireshark dissector for version 3 of the crpc protocol (docs/protocol.md).
 
 local crpc = Proto("crpc", "crpc")
 
-local HELLO, WELCOME, NOTICE, RESET, CLIENT_DATA, SERVER_DATA = 1, 2, 3, 4, 0x20, 0x21
+local HELLO, WELCOME, NOTICE, RESET, CLIENT_DATA, SERVER_DATA = 1, 2, 3, 4, 0x30, 0x31
 local PADDING = 0
 local HEADER_BYTES, TAG_BYTES, INSECURE_TAG_BYTES = 16, 16, 4
 local ENTRY_LENGTH_MODULUS = 4096
@@ -19,14 +19,16 @@ end
 local DATAGRAM_NAMES = {"HELLO", "WELCOME", "NOTICE", "RESET", [CLIENT_DATA] = "Client data",
                         [SERVER_DATA] = "Server data"}
 local FRAME_NAMES = enumerate_names([[PADDING REQUESTS PUSH PULL CANCEL RELEASE POLL PING CLOSE MTU_PROBE
-  PATH_RESPONSE FINGERPRINT 16 ANSWERS OUTCOMES DATA TIMING MORE_OUTCOMES MTU_REPLY PATH_CHALLENGE]])
-local ANSWER_NAMES = enumerate_names("RESPONSE FAILURE REFUSAL PENDING RECEIVING WAITING")
+  PATH_RESPONSE FINGERPRINT 15 KEY_OFFER ANSWERS OUTCOMES DATA TIMING MORE_OUTCOMES MTU_REPLY PATH_CHALLENGE
+  HOLD 31 KEY_CHOICE]])
+local ANSWER_NAMES = enumerate_names("RESPONSE FAILURE REFUSAL PENDING RECEIVING")
 local VALUE_NAMES = {
   type = DATAGRAM_NAMES,
   frame_type = FRAME_NAMES,
   purpose = enumerate_names("connect probe_route query_incarnation inspect"),
-  notice_reason = enumerate_names(
-    "1 incarnation draining connection_limit version key_not_accepted route_alive wrong_service needs_padding"),
+  notice_reason = enumerate_names([[1 incarnation draining connection_limit version key_not_accepted route_alive
+    wrong_service use_other_key retry]]),
+  parameter_type = enumerate_names("1 key_exchange key_ids service_name retry_token"),
   refusal_reason = enumerate_names([[1 unknown_method deadline_expired cancelled request_too_large
     memory_limit deferred_call_limit draining key_retired overloaded handler_backlog transfer_backlog
     allocation_failed]]),
@@ -38,7 +40,7 @@ local VALUE_NAMES = {
 }
 local IS_HEXADECIMAL = {key_id = true, key_hint = true, connection_id = true, client_connection_id = true,
                         incarnation = true, datagram_suffix = true, ack_mask = true, flags = true,
-                        token = true, budget = true}
+                        token = true, offered_key_id = true, retry_token = true, budget = true}
 
 local fields = {
   answer_kind = ProtoField.uint8("crpc.answer_kind", "answer_kind", base.DEC, ANSWER_NAMES),
@@ -46,7 +48,7 @@ local fields = {
   dialled_ip = ProtoField.ipv6("crpc.dialled_ip", "dialled_ip"),
   service_name = ProtoField.string("crpc.service_name", "service_name"),
 }
-for _, name in ipairs({"payload", "ciphertext", "tag", "padding", "client_nonce", "server_nonce"}) do
+for _, name in ipairs({"payload", "ciphertext", "tag", "padding", "client_nonce", "key_exchange", "proof"}) do
   fields[name] = ProtoField.bytes("crpc." .. name, name)
 end
 
@@ -54,6 +56,7 @@ local FLAG_MASKS = {
   flags = {retire = 1, delay_valid = 2, saturation = 4},
   budget = {may_discard = 1, has_metadata = 0x4000, is_timed = 0x8000},
   datagram_limit = {no_gso = 0x8000},
+  window_order = {key_offer_parity = 0x80},
 }
 for field_name, masks in pairs(FLAG_MASKS) do
   for name, mask in pairs(masks) do
@@ -78,15 +81,17 @@ end
 local HANDSHAKE = "type 1, key_id 4, client_connection_id 8, client_nonce 16, "
 local CONTROL_LAYOUTS = {
   [HELLO] = define_layout(HANDSHAKE .. [[purpose 1, min_version 1, max_version 1, max_datagram_bytes 2,
-    max_message_bytes 4, dialled_ip 16, dialled_port 2, features 1, predecessor_id 8,
-    predecessor_thread_index 1, padding 15]]),
-  [WELCOME] = define_layout(HANDSHAKE .. [[server_nonce 16, connection_id 8, incarnation 8, version 1,
-    features 1, thread_index 1, thread_count 2, max_datagram_bytes 2, max_message_bytes 4, max_slots 2,
-    max_credits 2, idle_timeout_ms 4, owns_address 1]]),
+    max_message_bytes 4, dialled_ip 16, dialled_port 2]]),
+  [WELCOME] = define_layout(HANDSHAKE .. [[connection_id 8, incarnation 8, thread_index 1, thread_count 2,
+    max_datagram_bytes 2, max_message_bytes 4, max_slots 2, max_credits 2, idle_timeout_ms 4, owns_address 1]]),
   [NOTICE] = define_layout(HANDSHAKE .. "notice_reason 1, value 8, incarnation 8, owns_address 1"),
   [RESET] = define_layout([[type 1, key_id 4, connection_id 8, packet_number 5, datagram_suffix 8,
     incarnation 8, thread_index 1]]),
 }
+local PARAMETER_LAYOUT = define_layout("parameter_type 1, length 1")
+local KEY_ID_LAYOUT = define_layout("offered_key_id 4")
+local KEY_PROOF_LAYOUT = define_layout("offered_key_id 4, proof 16")
+local RETRY_TOKEN_LAYOUT = define_layout("retry_token 8")
 local HEADER_LAYOUT = define_layout("type 1, thread_index 1, key_hint 1, connection_id 8, packet_number 5")
 local PAYLOAD_HEADER_LAYOUTS = {
   [CLIENT_DATA] = define_layout("watermark 6, datagram_limit 2, window_order 1, backlogged_rate 1"),
@@ -112,6 +117,9 @@ local FRAME_LAYOUTS = {
   RELEASE = define_layout("frame_type 1, first_sequence 6, count 2"),
   POLL = define_layout("frame_type 1, polled_packet_number 5"),
   DATA = define_layout(CALL .. "is_in_window 1, response_bytes 4, offset 4, length 2"),
+  HOLD = define_layout("frame_type 1, hold_ticks 3"),
+  KEY_OFFER = define_layout("frame_type 1, length 2"),
+  KEY_CHOICE = define_layout("frame_type 1, offer_packet_number 5, key_id 4, proof 16"),
   TIMING = define_layout(CALL .. "queued_ticks 4, handler_ticks 4"),
 }
 local REQUEST_LAYOUT = define_layout("method 2, budget 2")
@@ -140,6 +148,13 @@ local function dissect_layout(layout, bytes, tree)
     ranges[field.name] = range
   end
   return ranges
+end
+
+-- Adds as many copies of `layout` as `bytes` holds.
+local function dissect_list(layout, bytes, tree)
+  for offset = 0, bytes:len() - layout.byte_count, layout.byte_count do
+    dissect_layout(layout, bytes:range(offset), tree)
+  end
 end
 
 -- Returns the size of the entry at the start of `bytes`, or nil if it is malformed. An entry starts with an
@@ -196,6 +211,8 @@ local function dissect_frame(bytes, tree)
     local payload = bytes:range(layout.byte_count, length:le_uint())
     if layout == RUN_LAYOUT then
       dissect_entries(payload, name == "REQUESTS", ranges.first_sequence:le_uint64(), frame)
+    elseif name == "KEY_OFFER" then
+      dissect_list(KEY_PROOF_LAYOUT, payload, frame)
     else
       frame:add(fields.payload, payload)
     end
@@ -228,13 +245,34 @@ local key_ids = {}
 
 function crpc.init() key_ids = {} end
 
+-- Calls `visit(range)` for each parameter from `offset` up to the tag or the padding. Returns the offset after
+-- the last one, or nil if that is truncated.
+local function visit_parameters(buffer, offset, visit)
+  local end_offset = buffer:len() - TAG_BYTES
+  while offset < end_offset and buffer(offset, 1):uint() ~= PADDING do
+    local byte_count = PARAMETER_LAYOUT.byte_count + buffer(offset + 1, 1):uint()
+    if offset + byte_count > end_offset then return nil end
+    visit(buffer(offset, byte_count))
+    offset = offset + byte_count
+  end
+  return offset
+end
+
+local function dissect_parameter(bytes, tree)
+  local name = VALUE_NAMES.parameter_type[bytes:range(0, 1):uint()]
+  local parameter = tree:add(bytes, "Parameter " .. (name or "of an unknown type"))
+  if dissect_layout(PARAMETER_LAYOUT, bytes, parameter).length:uint() == 0 then return end
+  local value = bytes:range(PARAMETER_LAYOUT.byte_count)
+  local layout = ({key_ids = KEY_ID_LAYOUT, retry_token = RETRY_TOKEN_LAYOUT})[name]
+  if layout then dissect_list(layout, value, parameter) else parameter:add(fields[name or "payload"], value) end
+end
+
 local function dissect_control(datagram_type, buffer, tree)
   local layout = CONTROL_LAYOUTS[datagram_type]
   local ranges = dissect_layout(layout, buffer(), tree)
-  if buffer:len() > layout.byte_count + TAG_BYTES then
-    local range = buffer(layout.byte_count, buffer:len() - layout.byte_count - TAG_BYTES)
-    tree:add(fields.service_name, range, range:raw():sub(2):match("^[!-~]*"))
-  end
+  local offset = visit_parameters(buffer, layout.byte_count, function(bytes) dissect_parameter(bytes, tree) end)
+  local padding_bytes = buffer:len() - TAG_BYTES - offset
+  if padding_bytes > 0 then tree:add(fields.padding, buffer(offset, padding_bytes)) end
   tree:add(fields.tag, buffer(buffer:len() - TAG_BYTES))
   if datagram_type == WELCOME then
     key_ids[ranges.connection_id:bytes():tohex()] = ranges.key_id:le_uint()
@@ -269,8 +307,8 @@ local function read_datagram_type(buffer)
   local datagram_type = buffer(0, 1):uint()
   local layout = CONTROL_LAYOUTS[datagram_type]
   local extra_bytes = layout and buffer:len() - layout.byte_count - TAG_BYTES
-  local has_service_name = layout and extra_bytes > 0 and buffer(layout.byte_count, 1):uint() == extra_bytes - 1
-  local is_valid = extra_bytes == 0 or (has_service_name and datagram_type ~= RESET) or
+  local has_parameters = layout and extra_bytes > 0 and visit_parameters(buffer, layout.byte_count, function() end)
+  local is_valid = extra_bytes == 0 or (has_parameters and datagram_type ~= RESET) or
                    datagram_type == SERVER_DATA or (datagram_type == CLIENT_DATA and buffer:len() >= 56)
   return is_valid and datagram_type or nil
 end

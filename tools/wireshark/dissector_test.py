@@ -106,17 +106,32 @@ class DissectorTest(unittest.TestCase):
         self.credentials = ["--key-file", str(key_path)]
         self.record_load()
         numbers, ciphertexts, frame_types, versions, idle_timeouts = self.read_fields(
-            "packet_number ciphertext frame_type version idle_timeout_ms", "crpc.type != 4")
-        data = [datagram for datagram in self.datagrams if datagram[0] >= 0x20]
+            "packet_number ciphertext frame_type max_version idle_timeout_ms", "crpc.type != 4")
+        data = [datagram for datagram in self.datagrams if datagram[0] >= 0x30]
         self.assertEqual(numbers, [str(int.from_bytes(datagram[11:16], "little")) for datagram in data])
         self.assertEqual([text[:16] for text in ciphertexts], [datagram[16:24].hex() for datagram in data])
-        self.assertEqual((frame_types, set(versions), set(idle_timeouts)), ([], {"2"}, {"60000"}))
+        self.assertEqual((frame_types, set(versions), set(idle_timeouts)), ([], {"3"}, {"60000"}))
 
     def test_decodes_service_name(self) -> None:
         self.record_load()
         [names] = self.read_fields("service_name", 'crpc.type == "WELCOME"')
-        [reasons] = self.read_fields("notice_reason", 'crpc.notice_reason == "needs_padding"')
-        self.assertEqual((set(names), set(reasons)), ({"ledger/7"}, {"8"}))
+        self.assertEqual(set(names), {"ledger/7"})
+
+    def test_decodes_key_exchange_and_offered_keys(self) -> None:
+        self.record_load()
+        [messages] = self.read_fields("key_exchange")
+        [key_ids] = self.read_fields("offered_key_id", 'crpc.type == "HELLO"')
+        self.assertEqual({len(message) for message in messages}, {2 * 48})
+        self.assertEqual({int(key_id, 16) for key_id in key_ids}, {0})
+
+    def test_decodes_key_frames(self) -> None:
+        header = bytes(15)
+        proofs = b"".join(key_id.to_bytes(4, "little") + bytes(16) for key_id in (5, 6))
+        self.datagrams = [b"\x30" + header + bytes(10) + b"\x0f\x28\x00" + proofs + bytes(4),
+                          b"\x31" + header + bytes(24) + b"\x1f\x07" + bytes(4) + proofs[20:] + bytes(4)]
+        fields = self.read_fields("malformed offered_key_id offer_packet_number key_id", "crpc",
+                                  "-d", "udp.port==7400,crpc")
+        self.assertEqual([[int(value, 0) for value in values] for values in fields], [[], [5, 6], [7], [6]])
 
     def test_decodes_reset_after_restart(self) -> None:
         server = self.start_server()
@@ -125,7 +140,7 @@ class DissectorTest(unittest.TestCase):
         server.kill()
         server.wait()
         self.start_server()
-        stale_datagram = next(datagram for datagram in self.datagrams if datagram[0] == 0x20)
+        stale_datagram = next(datagram for datagram in self.datagrams if datagram[0] == 0x30)
         self.forwarder.sendto(stale_datagram, ("127.0.0.2", self.port))
         self.forward_until(lambda: len(self.datagrams) >= 1000)
         [welcome_incarnations] = self.read_fields("incarnation", 'crpc.type == "WELCOME"')
@@ -138,7 +153,7 @@ class DissectorTest(unittest.TestCase):
         longest = {datagram[0]: datagram for datagram in sorted(self.datagrams, key=len)}
         self.datagrams = [datagram[:size] for datagram in longest.values() for size in range(1, 97)]
         [types] = self.read_fields("type", "crpc.malformed", "-d", "udp.port==7400,crpc")
-        self.assertEqual(set(types), {"32", "33"})
+        self.assertEqual(set(types), {"48", "49"})
 
 
 if __name__ == "__main__":

@@ -278,7 +278,7 @@ bool CallExchange::is_hung_call_blocking_session() const {
 // The server's frames.
 
 void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, TimePoint now) {
-  calls_.raise_sequence_limit(ack.window_order & ~AckHeader::kNamedKeyFlag);
+  calls_.raise_sequence_limit(ack.window_order);
   decode_server_frames(frames, [&](const auto& frame) { handle_frame(frame, now); });
   if (transfers_.is_awaiting_memory()) [[unlikely]]
     transfers_.allocate_responses(now);
@@ -327,7 +327,7 @@ DetachedCall* CallExchange::find_open_call(std::uint64_t sequence) {
 
 bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now) {
   const AnswerKind kind = answer.get_kind();
-  if (kind == AnswerKind::kReceiving || kind == AnswerKind::kWaiting) {
+  if (kind == AnswerKind::kReceiving) {
     if (DetachedCall* call = calls_.find_detached_call(sequence)) {
       calls_.release_sequence(*call);
       transfers_.get_backoff().record_admission(call->request_bytes);
@@ -581,7 +581,7 @@ void CallExchange::settle_range(DetachedCall& call, const SentItem& item, std::s
 // The client's frames.
 
 ClientHeader CallExchange::make_header(std::size_t queued_count) const {
-  const std::size_t demand = std::max(min_window_demand_, kWindowHeadroom * (call_count_ + queued_count));
+  const std::size_t demand = kWindowHeadroom * (call_count_ + queued_count);
   return {calls_.window.get_watermark(), channel_.reply_datagram_limit,
           static_cast<std::uint8_t>(std::min<std::size_t>(std::bit_width(demand), kMaxWindowOrder))};
 }

@@ -125,10 +125,6 @@ class CallExchange {
 
   /// Returns the header of the next packets. `queued_count` more calls wait in the peer's queues.
   ClientHeader make_header(std::size_t queued_count) const;
-  /// Makes the headers ask for at least the sequence window of `other`, whose load this exchange will take.
-  void inherit_window_demand(const CallExchange& other) {
-    min_window_demand_ = other.calls_.sequence_limit - 1;
-  }
   /// Returns where a PacketBuilder records its frames.
   RingQueue<SentItem>& get_sent_items() { return items_; }
   /// Writes releases, queries and retransmissions, and then up to `max_call_count` new calls.
@@ -274,6 +270,7 @@ class CallExchange {
   void handle_frame(const CloseFrame& /*frame*/, TimePoint /*now*/) {}
   void handle_frame(const MtuReplyFrame& /*frame*/, TimePoint /*now*/) {}
   void handle_frame(const PathChallengeFrame& /*frame*/, TimePoint /*now*/) {}
+  void handle_frame(const KeyChoiceFrame& /*frame*/, TimePoint /*now*/) {}
   /// Returns true if `answer` was the outcome of its call.
   bool handle_answer(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now);
   void handle_pending(DetachedCall& call, TimePoint now);
@@ -303,7 +300,6 @@ class CallExchange {
   bool is_admission_paused_ = false;
   CallQueues& queues_;
   const Channel& channel_;
-  std::size_t min_window_demand_ = 0;
   CoreContext& context_;
   DelayRecorder delays_;
   ResponseSizePredictor predictor_;

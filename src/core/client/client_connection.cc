@@ -48,14 +48,13 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Pee
       recovery(initial_rtt, flows, context.statistics),
       mtu(context, channel, context.clock->get_time()),
       scheduler(context, peer, channel, exchange, flows, recovery, mtu),
+      keys(context.key_ring, channel),
       incarnation(welcome.incarnation),
-      thread_count((welcome.features & kThreadPoolFeature) != 0 ? std::uint16_t{welcome.thread_count} : 0),
+      thread_count(welcome.thread_count),
       max_slots(welcome.max_slots),
       max_credits(welcome.max_credits),
       is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {
-  channel.sends_fingerprints = (welcome.features & kFingerprintFeature) != 0;
-  channel.has_yield_feature = (welcome.features & kYieldFeature) != 0;
   // Probes keep a connection alive, so several must leave before the server's idle timeout.
   recovery.set_max_probe_timeout(
       std::max<Duration>(validity_period / kProbesPerValidityPeriod, std::chrono::milliseconds(1)));
@@ -66,8 +65,7 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
       context_(context),
       queues_(queues),
       peer_(peer),
-      handshake_(context, peer.routes.get_route(), id, std::exchange(peer.eviction_count, 0),
-                 is_parallel_ ? peer.connection->handshake_.get_key_id() : peer.key_id) {
+      handshake_(context, peer.routes.get_route(), id, std::exchange(peer.eviction_count, 0), peer.key_id) {
   if (is_parallel_) {
     peer_.parallel_connections.push_back(this);
   } else {
@@ -79,7 +77,6 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
 }
 
 ClientConnection::~ClientConnection() {
-  record_abandonment();
   if (link_) context_.protector.erase_keys(link_->channel.keys);
   std::erase(peer_.connections, this);
   --context_.statistics.client_connections;
@@ -110,22 +107,27 @@ void ClientConnection::set_state(State state) {
   if (std::exchange(is_parallel_, false)) std::erase(peer_.parallel_connections, this);
 }
 
-void ClientConnection::handle_welcome(const Welcome& welcome, const Address& source, TimePoint arrival_time) {
-  const std::optional<Channel> channel = handshake_.open_channel(welcome);
+void ClientConnection::handle_key_change(TimePoint idle_offer_time, TimePoint now) {
+  if (!link_) return handshake_.restart_key_exchange(peer_.key_id);
+  // If the server has expired the connection, an offer would only draw a RESET.
+  link_->keys.handle_key_change(has_recent_ack(now) ? idle_offer_time : TimePoint::max());
+}
+
+void ClientConnection::handle_welcome(const ReceivedWelcome& received) {
+  const Welcome& welcome = received.welcome;
+  const TimePoint arrival_time = received.arrival_time;
+  const std::optional<Channel> channel = handshake_.open_channel(received);
   if (!channel) {
     ++context_.statistics.datagrams_malformed;
     return;
   }
   select_peer_statistics();  // The server may have stated its service name.
   link_.emplace(context_, queues_, peer_, *channel, welcome, handshake_.estimate_rtt(arrival_time));
-  if (is_successor()) link_->exchange.inherit_window_demand(peer_.connection->link_->exchange);
-  welcome_source_ = source;
-  may_server_name_keys_ = (welcome.features & kNamedKeyFeature) == 0;
+  link_->recovery.record_handshake_rtt(arrival_time - handshake_.get_exchange_start_time(), arrival_time);
+  welcome_source_ = received.source;
   peer_.answer_delay.record_answer(arrival_time - handshake_.get_first_hello_time(), arrival_time);
   silent_peer_entry_.set_silent(false);
   apply_server_limits();
-  if (!is_parallel_ || is_successor()) handshake_.start_key_check(channel->key_id);
-  is_checking_keys_ = handshake_.has_unchecked_keys();
   set_state(State::kEstablished);
   ++context_.statistics.handshakes_completed;
 }
@@ -135,30 +137,25 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     ++context_.statistics.datagrams_stale;
     return;
   }
-  if (notice.reason == NoticeReason::kConnectionLimit && expected_refusal_count_ > 0) {
-    --expected_refusal_count_;
-    return;
-  }
-  // Answers to a key check can arrive after its end.
-  const bool is_current_key_rejected = notice.reason == NoticeReason::kKeyNotAccepted &&
-                                       KeyRejection::decode_notice(notice).key_id == handshake_.get_key_id();
-  const std::optional<CallError> error = handshake_.handle_notice(notice);
-  if (state_ == State::kConnecting) peer_.key_id = handshake_.get_key_id();
-  is_checking_keys_ = handshake_.has_unchecked_keys();
-  if (state_ == State::kConnecting && error) {
+  if (state_ == State::kConnecting) {
+    if (notice.reason == NoticeReason::kRetry || notice.reason == NoticeReason::kUseOtherKey)
+      peer_.answer_delay.record_answer(now - handshake_.get_first_hello_time(), now);
+    const std::optional<CallError> error = handshake_.handle_notice(notice);
+    peer_.key_id = handshake_.get_key_id();
+    if (!error) return;
     // Behind a load balancer or a name, another server may be ready for the calls.
     if (!is_parallel_ && (notice.reason != NoticeReason::kDraining || !report_route_failure(true, now)))
       queues_.fail_queued_calls(peer_, *error);
     set_state(State::kClosed);
-  } else if (link_ && notice.reason == NoticeReason::kIncarnation && notice.value != link_->incarnation) {
-    abort_connection(kServerRestarted, now);
-  } else if (state_ == State::kEstablished && handshake_.accepts_unchecked_key(notice)) {
-    peer_.key_id = notice.header.key_id;
-    start_retirement();
-  } else if (link_ && is_current_key_rejected && is_silent()) {
+  } else if (notice.reason == NoticeReason::kKeyNotAccepted) {
+    if (!is_silent()) return;
     // The notice is unauthenticated, so the transmitted calls stay. The next handshake reports the cause.
     key_rejection_lifetime_ = Handshake::kRefusalLifetime;
     start_retirement();
+  } else if ((notice.reason == NoticeReason::kIncarnation ||
+              notice.reason == NoticeReason::kVersionMismatch) &&
+             notice.incarnation != link_->incarnation) {
+    abort_connection(kServerRestarted, now);
   }
 }
 
@@ -174,7 +171,7 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
     return;
   }
   peer_.answer_delay.record_answer(now - link_->recovery.get_send_time(reset.packet_number), now);
-  if (is_same_incarnation && (peer_.connection == this || is_successor()) &&
+  if (is_same_incarnation && peer_.connection == this &&
       link_->recovery.get_acked_send_time() == TimePoint{}) {
     peer_.eviction_count = handshake_.get_min_backoff_exponent() + 1;
   }
@@ -188,9 +185,6 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
 void ClientConnection::record_new_ack(std::optional<Duration> answer_delay, TimePoint arrival_time,
                                       Duration queue_delay, TimePoint now) {
   stuck_probe_count_ = 0;
-  if (peer_.abandoned_connection.expiry_time != TimePoint{} && peer_.connection == this &&
-      peer_.abandoned_connection.address == link_->channel.address)
-    peer_.abandoned_connection = {};
   if (link_->recovery.get_acked_class() == TrafficClass::kBulk)
     context_.client_bulk_delay.record_batch(get_id(), queue_delay, now);
   if (answer_delay) peer_.answer_delay.record_answer(*answer_delay, arrival_time);
@@ -238,7 +232,6 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   }
   packets.mark_received(header.packet_number);
   reset_error_ = nullptr;
-  may_server_name_keys_ |= (ack->window_order & AckHeader::kNamedKeyFlag) != 0;
   const TimePoint previous_send_time = link_->recovery.get_acked_send_time();
   link_->recovery.handle_ack(*ack, arrival_time, now, summary->hold_duration);
   link_->scheduler.handle_ack(*ack, arrival_time, summary->hold_duration);
@@ -256,6 +249,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   const ByteView frames = plaintext->subspan(sizeof(AckHeader));
   if (starts_with_path_frame(frames)) [[unlikely]]
     handle_path_frames(frames);
+  const bool lacks_common_key = link_->keys.has_pending_offer() && !link_->keys.handle_reply(*ack, frames);
   const bool has_concurrent_calls = get_call_count() > 1;
   link_->exchange.handle_frames(*ack, frames, now);
   const bool has_small_call = link_->exchange.take_small_call_flag();
@@ -271,6 +265,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   if (summary->is_closed) return abort_connection(kConnectionForgotten, now);
   link_->scheduler.detect_idle_flows();
 
+  if (lacks_common_key) start_retirement();
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {
     handle_retirement_notice(now);
   } else {
@@ -323,7 +318,7 @@ Duration ClientConnection::compute_min_backoff(Duration silence_duration, TimePo
 }
 
 CallError ClientConnection::record_timeout(const Call& call) {
-  if (!link_ || is_checking_keys_) return handshake_.explain_timeout(call.get_timeout_us());
+  if (!link_) return handshake_.explain_timeout(call.get_timeout_us());
   const bool is_small = link_->exchange.is_small_call(call.method, call.request_bytes, call.metadata_bytes);
   link_->recovery.record_call_timeout(is_small ? TrafficClass::kSmall : TrafficClass::kBulk,
                                       call.deadline - call.submit_time);
@@ -382,10 +377,10 @@ TimePoint ClientConnection::get_keepalive_time() const {
 }
 
 bool ClientConnection::needs_validation(TimePoint now) const {
-  if (is_notice_answer_due_) return true;
+  if (is_notice_answer_due_ || now >= get_key_offer_time()) return true;
   return link_->recovery.get_probe_time() == TimePoint::max() &&
          (!has_recent_ack(now) || now >= get_keepalive_time()) &&
-         (has_queued_calls() || get_call_count() > 0 || is_successor());
+         (has_queued_calls() || get_call_count() > 0);
 }
 
 // While the server may be gone, calls stay in their queues, and a session is not pinned to it.
@@ -438,17 +433,16 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
       exchange.is_stalled() || has_hung_call_)
     return TimePoint{};
   if (can_admit_queued_call(now)) return scheduler.get_last_batch_time();
-  TimePoint time =
-      std::min({recovery.get_probe_time(), recovery.get_loss_time(), exchange.get_min_deadline(),
-                exchange.get_timer_time(recovery.get_probe_timeout()),
-                scheduler.compute_small_batch_time(is_validated(now)), scheduler.get_copy_time()});
+  TimePoint time = std::min({recovery.get_probe_time(), recovery.get_loss_time(), exchange.get_min_deadline(),
+                             exchange.get_timer_time(recovery.get_probe_timeout()),
+                             scheduler.compute_small_batch_time(is_validated(now)), scheduler.get_copy_time(),
+                             get_key_offer_time()});
   if (!exchange.get_transfers().empty() && now < scheduler.get_bulk_time())
     time = std::min(time, scheduler.get_bulk_time());
   if (get_call_count() > 0 && recovery.get_probe_time() == TimePoint::max()) {
     // A pacing gap, a slow handler or a wait for response memory must not look like a crash to the server.
     time = std::min(time, get_keepalive_time());
   }
-  if (is_checking_keys_) time = std::min(time, handshake_.get_hello_time());
   if (is_parallel_) time = std::min(time, get_parallel_check_time());
   if (state_ == State::kRetiring && preemption_) time = std::min(time, preemption_->check_time);
   return state_ == State::kEstablished ? std::min(time, peer_.close_time) : time;
@@ -458,7 +452,6 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (!link_)
     return is_parallel_ ? run_parallel_handshake(receive_horizon, now) : run_handshake(receive_horizon, now);
   if (is_parallel_) check_parallel_retirement(now);
-  if (is_checking_keys_) run_key_check(receive_horizon, now);
   CallExchange& exchange = link_->exchange;
   if (link_->challenge_token) send_path_response(now);
   if (receive_horizon >= link_->recovery.get_loss_time()) detect_losses(receive_horizon);
@@ -501,14 +494,22 @@ bool ClientConnection::expire_calls(TimePoint now) {
   return true;
 }
 
-void ClientConnection::send_probe(bool copies_frames, TimePoint now) {
+PacketBuilder ClientConnection::begin_control_datagram(TimePoint now) {
+  const bool has_offer = link_->keys.has_pending_offer();
+  if (has_offer) link_->keys.prepare_offer();
   PacketBuilder builder = link_->scheduler.begin_datagram(now);
-  if (copies_frames) link_->exchange.write_probe_frames(builder);
+  if (has_offer) link_->keys.write_offer(builder.get_writer());
+  return builder;
+}
+
+void ClientConnection::send_probe(bool copies_frames, TimePoint now) {
+  PacketBuilder builder = begin_control_datagram(now);
+  if (copies_frames && !link_->keys.has_pending_offer()) link_->exchange.write_probe_frames(builder);
   builder.send_batch();
 }
 
 void ClientConnection::send_close(TimePoint now) {
-  PacketBuilder builder = link_->scheduler.begin_datagram(now);
+  PacketBuilder builder = begin_control_datagram(now);
   builder.write_frame<CloseFrame>();
   builder.send_batch();
 }

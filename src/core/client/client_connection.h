@@ -3,9 +3,10 @@
 #include <boost/intrusive/set.hpp>
 #include <optional>
 
-#include "core/client/handshake.h"
 #include "core/client/send_scheduler.h"
 #include "core/client/silent_peer_entry.h"
+#include "core/connection/client_handshake.h"
+#include "core/connection/key_prover.h"
 #include "core/path/port_comparison.h"
 #include "crpc/connection_info.h"
 
@@ -53,17 +54,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// Peer::connection.
   bool verify_parallel_server(std::uint64_t incarnation);
 
-  /// A successor is a parallel connection that replaces Peer::connection once it can transmit calls.
-  bool is_successor() const { return predecessor_id_ != 0; }
-  /// Makes this new parallel connection a successor.
-  void start_succession() {
-    predecessor_id_ = peer_.connection->id_;
-    handshake_.restart_key_search();
-  }
-  /// Once this successor is validated or has failed, retires its predecessor and returns it. Otherwise
-  /// returns null. After an eviction the predecessor is not retired, and needs another successor.
-  ClientConnection* finish_succession(TimePoint now);
-  bool is_idle() const { return get_call_count() + peer_.queued_count == 0; }
+  /// See KeyProver::handle_key_change.
+  void handle_key_change(TimePoint idle_offer_time, TimePoint now);
   /// True while the server cannot have expired the connection.
   bool has_recent_ack(TimePoint now) const;
 
@@ -78,7 +70,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
 
   // Each of these takes a datagram whose tag is valid, except handle_data, which verifies it.
   /// The server has passed Handshake::verify_answer and the peer's ServerVerifier.
-  void handle_welcome(const Welcome& welcome, const Address& source, TimePoint arrival_time);
+  void handle_welcome(const ReceivedWelcome& received);
   void handle_notice(const Notice& notice, const Address& source, TimePoint now);
   void handle_reset(const Reset& reset, const Address& source, TimePoint now);
   void handle_data(const DataHeader& header, ByteView datagram, const Address& source, TimePoint arrival_time,
@@ -124,11 +116,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
     return link_ && !is_silent() && (has_queued_calls() || link_->exchange.get_unsent_count() > 0);
   }
   bool is_server_answering() const { return link_ && !is_silent(); }
-  /// False if every key has the same identity on the server, as far as its acks show.
-  bool may_server_name_keys() const {
-    return may_server_name_keys_ || !link_ || link_->recovery.get_acked_send_time() == TimePoint{};
-  }
-  bool is_checking_keys() const { return is_checking_keys_; }
   bool is_key_rejected() const { return key_rejection_lifetime_ > 0 && is_silent(); }
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
   /// True if submitting `call` may have made get_next_timeout earlier than `wake_time`, or
@@ -195,10 +182,11 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
     LossRecovery recovery;
     MtuDiscovery mtu;
     SendScheduler scheduler;
+    KeyProver keys;
     /// Of a PATH_CHALLENGE that is not answered yet.
     std::optional<std::uint64_t> challenge_token;
     std::uint64_t incarnation;
-    /// Of the server, or zero if it is unknown.
+    /// Of the server.
     std::uint16_t thread_count;
     /// The server's limits per session.
     std::uint16_t max_slots;
@@ -223,7 +211,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   };
 
   /// True if calls may be transmitted.
-  bool is_validated(TimePoint now) const { return !is_checking_keys_ && has_recent_ack(now); }
+  bool is_validated(TimePoint now) const { return link_->keys.allows_calls() && has_recent_ack(now); }
   /// Returns when a connection that has calls, but no packet in flight, sends a probe.
   TimePoint get_keepalive_time() const;
   bool is_silent() const { return link_->recovery.is_silent(); }
@@ -242,20 +230,14 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void send_probe(bool copies_frames, TimePoint now);
   void send_close(TimePoint now);
   bool needs_validation(TimePoint now) const;
-  /// These three require `link_`.
-  bool has_ack() const { return link_->recovery.get_acked_send_time() != TimePoint{}; }
-  bool is_thread_stuck() const { return stuck_probe_count_ == RouteSearch::kAttemptCount && is_silent(); }
-  Predecessor describe_as_predecessor() const {
-    return {link_->channel.peer_connection_id, link_->channel.thread_index, link_->thread_count == 0,
-            is_thread_stuck()};
+  /// Starts a datagram outside the window. It repeats a pending key offer, without which the server would
+  /// drop it.
+  PacketBuilder begin_control_datagram(TimePoint now);
+  TimePoint get_key_offer_time() const {
+    return link_->keys.get_offer_time(has_queued_calls() || get_call_count() > 0);
   }
-  /// Returns the connection whose entry this new Peer::connection takes over.
-  Predecessor select_predecessor(TimePoint now) const;
-  /// Sets Peer::abandoned_connection if the server may still have this closed connection.
-  void record_abandonment();
   bool is_searching_other_address() const;
   void run_handshake(TimePoint receive_horizon, TimePoint now);
-  void run_key_check(TimePoint receive_horizon, TimePoint now);
   /// Reports a timeout or a refusal to the peer's RouteSelector. Returns whether that now prefers another
   /// route.
   bool report_route_failure(bool is_definite, TimePoint now);
@@ -306,20 +288,13 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// The connection was opened with HelloPurpose::kInspect, and has had no ack without the retire flag. A
   /// drain does not wait for such a connection, so it carries one inspection call and no other.
   bool awaits_inspection_ = false;
-  /// A copy of Handshake::has_unchecked_keys, because the data path does not load `handshake_`.
-  bool is_checking_keys_ = false;
   bool has_hung_call_ = false;
   /// An empty packet answers a retirement notice while an earlier packet is in flight.
   bool is_notice_answer_due_ = false;
   std::uint8_t notice_answer_count_ = 0;
   bool is_comparing_ports_ = false;
-  bool may_server_name_keys_ = true;
-  /// The last HELLO omitted its predecessor.
-  bool has_omitted_predecessor_ = false;
   /// The handshake has outlasted its calls, for a route search.
   bool is_search_only_ = false;
-  /// The number of such HELLOs that the server may still refuse for max_connections.
-  std::uint8_t expected_refusal_count_ = 0;
   /// Consecutive probe timeouts although the server answers route probes.
   std::uint8_t stuck_probe_count_ = 0;
   /// The peer had parallel connections when this one retired for its stuck thread.
@@ -331,8 +306,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   std::optional<Link> link_;
   Handshake handshake_;
   Address welcome_source_;
-  /// Of the connection that this successor replaces, or zero.
-  std::uint64_t predecessor_id_ = 0;
   /// Only a retiring connection has one.
   std::optional<Preemption> preemption_;
   TimePoint preemption_check_time_;

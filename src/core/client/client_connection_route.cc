@@ -23,46 +23,11 @@ constexpr CallError kThreadStuck{Status::kSessionReset,
                                  {"the server answers, but the thread of this connection was silent"}};
 /// The answers to the probes of a PortComparison get two probe timeouts, and at least this long.
 constexpr Duration kMinTrialDuration = std::chrono::milliseconds(20);
-/// After this much silence a key check gives up, and another handshake, which can change the route, follows.
-constexpr Duration kKeyCheckTimeout = std::chrono::seconds(1);
 /// A route search can take longer than the calls that started it, so without calls an unanswered handshake
 /// continues until this much silence.
 constexpr Duration kMaxSearchSilence = std::chrono::seconds(1);
-/// Limits how long unanswered HELLOs without a predecessor can hide the refusal of one that names it.
-constexpr std::uint8_t kMaxExpectedRefusalCount = 8;
 
 }  // namespace
-
-// A predecessor steers the HELLO to its socket, so once a thread is known to be stuck, a silent one is the
-// last choice.
-Predecessor ClientConnection::select_predecessor(TimePoint now) const {
-  const Address& address = handshake_.get_route().address;
-  const auto stuck = std::ranges::find_if(peer_.connections, [&](const ClientConnection* other) {
-    return other->link_ && other->link_->channel.address == address && other->is_thread_stuck();
-  });
-  const bool has_stuck_thread = stuck != peer_.connections.end();
-  const ClientConnection* predecessor = nullptr;
-  for (const ClientConnection* other : peer_.connections) {
-    if (!other->link_ || other->link_->channel.address != address || (has_stuck_thread && other->is_silent()))
-      continue;
-    if (predecessor == nullptr || other->has_ack()) predecessor = other;
-  }
-  if (predecessor != nullptr && predecessor->has_ack()) return predecessor->describe_as_predecessor();
-  const AbandonedConnection& abandoned = peer_.abandoned_connection;
-  if (!has_stuck_thread && abandoned.address == address && now < abandoned.expiry_time)
-    return abandoned.predecessor;
-  if (predecessor == nullptr && has_stuck_thread) predecessor = *stuck;
-  return predecessor != nullptr ? predecessor->describe_as_predecessor() : Predecessor{};
-}
-
-void ClientConnection::record_abandonment() {
-  if (!link_ || !is_silent() || reset_error_ != nullptr) return;
-  const TimePoint now = context_.clock->get_time();
-  // The server may never have confirmed a connection without an ack.
-  if (has_ack() || now >= peer_.abandoned_connection.expiry_time)
-    peer_.abandoned_connection = {describe_as_predecessor(), link_->channel.address,
-                                  now + 3 * link_->validity_period};
-}
 
 bool ClientConnection::is_searching_other_address() const {
   return is_awaiting_answer() && handshake_.has_unanswered_hello() &&
@@ -78,7 +43,6 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   if (receive_horizon < handshake_.get_hello_time()) return;
   const Route& route = handshake_.get_route();
   if (peer_.routes.get_route() != route) return set_state(State::kClosed);
-  const bool may_thread_be_stuck = handshake_.has_unanswered_hello() && peer_.routes.is_server_answering(0);
   if (!handshake_.has_unanswered_hello()) {
     peer_.routes.refresh_name(now);
   } else {
@@ -93,25 +57,8 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
                        is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);
   const Duration silence_duration = handshake_.get_silence_duration();
   silent_peer_entry_.set_silent(true);
-  // The predecessor may steer a HELLO to a stuck thread, but a full server requires it, so HELLOs alternate.
-  const Predecessor predecessor = select_predecessor(now);
-  has_omitted_predecessor_ =
-      (predecessor.is_thread_stuck || (may_thread_be_stuck && predecessor.pins_thread)) &&
-      !has_omitted_predecessor_;
-  if (has_omitted_predecessor_ && expected_refusal_count_ < kMaxExpectedRefusalCount)
-    ++expected_refusal_count_;
   handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect,
-                        peer_.verifier.get_service_name(),
-                        has_omitted_predecessor_ ? Predecessor{} : predecessor,
-                        compute_min_backoff(silence_duration, now), now);
-}
-
-void ClientConnection::run_key_check(TimePoint receive_horizon, TimePoint now) {
-  if (state_ != State::kEstablished || receive_horizon < handshake_.get_hello_time()) return;
-  const Duration silence_duration = handshake_.get_silence_duration();
-  if (silence_duration >= kKeyCheckTimeout) return start_retirement();
-  handshake_.send_key_check(
-      std::max(link_->recovery.get_probe_timeout(), compute_min_backoff(silence_duration, now)), now);
+                        peer_.verifier.get_service_name(), compute_min_backoff(silence_duration, now), now);
 }
 
 void ClientConnection::handle_wrong_service(bool fails_calls, TimePoint now) {
@@ -169,7 +116,7 @@ void ClientConnection::handle_silence(TimePoint now) {
   if (!is_stuck && !report_route_failure(false, now)) {
     const bool has_calls = get_call_count() + peer_.queued_count > 0;
     stuck_probe_count_ =
-        has_calls && routes.is_server_answering(link_->incarnation) ? stuck_probe_count_ + 1 : 0;
+        has_calls && routes.would_server_accept_connection(link_->incarnation) ? stuck_probe_count_ + 1 : 0;
     if (stuck_probe_count_ == RouteSearch::kAttemptCount) {
       // If search_own_server moves this connection, the peer's route must not look like that of another
       // server.
@@ -260,7 +207,7 @@ void ClientConnection::handle_path_frames(ByteView frames) {
 }
 
 void ClientConnection::send_path_response(TimePoint now) {
-  PacketBuilder builder = link_->scheduler.begin_datagram(now);
+  PacketBuilder builder = begin_control_datagram(now);
   builder.write_frame<PathResponseFrame>(*std::exchange(link_->challenge_token, std::nullopt));
   builder.send_batch();
 }

@@ -265,23 +265,10 @@ void ClientEngine::notify_capacity_waiters() {
   });
 }
 
-void ClientEngine::handle_key_change() { has_key_change_ = true; }
-
 bool ClientEngine::has_commands() const {
-  return has_key_change_ || ends_key_overlap_ || !abandonments_.empty() || !refused_calls_.empty() ||
-         queues_.has_failures() || queues_.has_unreferenced_sessions() ||
-         !capacity_waiters_.is_pass_complete() ||
+  return has_key_change_ || !abandonments_.empty() || !refused_calls_.empty() || queues_.has_failures() ||
+         queues_.has_unreferenced_sessions() || !capacity_waiters_.is_pass_complete() ||
          (!capacity_waiters_.empty() && checked_dequeue_count_ != queues_.get_dequeue_count());
-}
-
-void ClientEngine::run_key_commands(TimePoint now) {
-  if (!has_key_change_ && !ends_key_overlap_) return;
-  if (std::exchange(has_key_change_, false)) connections_.handle_key_change(now);
-  if (std::exchange(ends_key_overlap_, false))
-    connections_.cancel_successions(/*requires_named_keys=*/false, now);
-  if (std::exchange(ends_overlap_with_named_keys_, false))
-    connections_.cancel_successions(/*requires_named_keys=*/true, now);
-  expire_calls(now);  // The retiring connections may have returned overdue calls to the queues.
 }
 
 void ClientEngine::run_commands(TimePoint now) {
@@ -297,7 +284,8 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
                                     const std::function<void()>& apply_key_changes) {
   if (now >= capacity_check_time_) checked_dequeue_count_.reset();
   const bool has_work = expire_calls(now) || has_commands();
-  // Returns whether a key change is pending. That may destroy connections, so not inside run_connections.
+  // Returns whether a key change is pending. That reschedules every connection, so not inside
+  // run_connections.
   const auto finish_callbacks = [this, &apply_key_changes] {
     // A request in a sealed batch must not leave after its call has completed.
     context_.writer.flush_batches();
@@ -305,12 +293,12 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
     // A failure callback may have cancelled calls or closed its session. Those calls must not leave.
     if (!abandonments_.empty()) run_commands(context_.clock->get_time());
     apply_key_changes();  // A callback may have blocked.
-    return has_key_change_ || ends_key_overlap_;
+    return has_key_change_;
   };
   if (has_work) {
     context_.writer.flush_batches();
     do {
-      run_key_commands(context_.clock->get_time());
+      if (std::exchange(has_key_change_, false)) connections_.handle_key_change(context_.clock->get_time());
     } while (finish_callbacks());
     now = context_.clock->get_time();
   }
@@ -336,7 +324,7 @@ void ClientEngine::shut_down() {
   queues_.run_postponed_callbacks(now);
   connections_.close_connections(kEndpointDestroyed, now);
   while (has_commands()) {
-    run_key_commands(now);
+    has_key_change_ = false;  // No connection is left.
     run_commands(now);
   }
 }

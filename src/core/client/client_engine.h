@@ -41,14 +41,8 @@ class ClientEngine {
   }
   /// Shares the queue's limits among servers from now on, also while only one has an open session.
   void expect_several_peers() { expects_several_peers_ = true; }
-  /// Starts the *key overlap*: a connection that does not use the first key takes new calls until its
-  /// successor is ready.
-  void handle_key_change();
-  bool has_key_overlap() const { return has_key_change_ || connections_.has_successor(); }
-  /// No call that is still untransmitted uses a connection that is being replaced.
-  void end_key_overlap() { ends_key_overlap_ = true; }
-  /// The same for the pending key change, and only for servers that may have named keys.
-  void end_key_overlap_with_named_keys() { ends_overlap_with_named_keys_ = true; }
+  /// No call that is still untransmitted will run under an earlier choice of key.
+  void handle_key_change() { has_key_change_ = true; }
 
   /// Runs deadlines, commands and transmissions. Every datagram that arrived before `receive_horizon`
   /// has been handled. `apply_key_changes` runs between callbacks and transmissions. Returns whether there
@@ -90,7 +84,6 @@ class ClientEngine {
     return peer.connection != nullptr && peer.connection->is_server_answering();
   }
   bool has_commands() const;
-  void run_key_commands(TimePoint now);
   void run_commands(TimePoint now);
   void notify_capacity_waiters();
 
@@ -104,8 +97,6 @@ class ClientEngine {
   bool is_delivering_refusal_ = false;
   bool expects_several_peers_ = false;
   bool has_key_change_ = false;
-  bool ends_key_overlap_ = false;
-  bool ends_overlap_with_named_keys_ = false;
   std::vector<Abandonment> abandonments_;
   std::vector<RefusedCall> refused_calls_;
   CapacityWaiters capacity_waiters_;

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 
-#include "core/service_field.h"
-
 namespace crpc::detail {
 namespace {
 
@@ -14,10 +12,10 @@ namespace {
 constexpr Duration kLingerDuration = std::chrono::seconds(1);
 /// A send takes several microseconds, during which answers and new calls wait.
 constexpr std::size_t kMaxConnectionsPerPoll = 4;
-/// Replacing a connection takes up to 100 us of the thread, so calls would wait behind a burst of successors.
-constexpr Duration kMaxRotationStepInterval = std::chrono::microseconds(500);
-/// An idle thread starts many successors sooner, because ThreadGroup::set_credentials waits only for 0.5 s.
-constexpr Duration kTargetRotationDuration = std::chrono::milliseconds(250);
+/// The key offers of idle connections are spread over this time, so that no call waits behind a burst of
+/// them.
+constexpr Duration kKeyOfferSpread = std::chrono::milliseconds(250);
+constexpr Duration kMaxKeyOfferInterval = std::chrono::microseconds(500);
 
 /// True if `server` has a lookup of its own, which lacks the address that `routes` uses.
 bool contradicts_route(const ServerName& server, const RouteSelector& routes) {
@@ -163,13 +161,6 @@ void ConnectionPool::request_preemption(const Peer& peer, TimePoint now) {
 
 void ConnectionPool::update_connection(ClientConnection& connection, TimePoint now) {
   if (&connection == receiving_connection_) receiving_connection_ = nullptr;
-  if (connection.is_successor()) [[unlikely]] {
-    if (ClientConnection* predecessor = connection.finish_succession(now)) {
-      if (predecessor == connection.get_peer().connection)
-        pending_predecessor_ids_.push_back(predecessor->get_id());
-      scheduler_.schedule_connection(*predecessor, now);
-    }
-  }
   Peer& peer = connection.get_peer();
   if (peer.resolver) peer.resolver->handle_connection_change(connection, now);
   scheduler_.schedule_connection(connection, now);
@@ -223,15 +214,18 @@ void ConnectionPool::handle_data(ByteView datagram, const Address& source, TimeP
 }
 
 template <class Answer>
-const Answer* ConnectionPool::open_hello_answer(ByteView datagram, std::string_view& service_name) {
+const Answer* ConnectionPool::open_hello_answer(ByteView datagram, HandshakeParameters& parameters) {
   const auto* answer = open_authenticated<Answer>(datagram);
   if (answer == nullptr) return nullptr;
-  const std::optional<ServiceField> field = read_service_field<Answer>(datagram);
-  if (!field) {
+  if constexpr (std::is_same_v<Answer, Notice>) {
+    if (answer->reason == NoticeReason::kVersionMismatch) return answer;  // The rest is of another version.
+  }
+  const std::optional<HandshakeParameters> decoded = read_handshake_parameters<Answer>(datagram);
+  if (!decoded || std::is_same_v<Answer, Welcome> != decoded->key_exchange.has_value()) {
     ++context_.statistics.datagrams_malformed;
     return nullptr;
   }
-  service_name = field->name;
+  parameters = *decoded;
   return answer;
 }
 
@@ -263,10 +257,6 @@ ServerVerifier::Verdict ConnectionPool::verify_server(ClientConnection& connecti
 
 void ConnectionPool::accept_welcome(ClientConnection& connection, const ReceivedWelcome& received,
                                     TimePoint now) {
-  // The keys may have changed since the HELLO. The next connection repeats the handshake.
-  const KeyId key_id = received.welcome.header.key_id;
-  if (!context_.key_ring.has_key(key_id) || connection.get_handshake().is_key_outdated(key_id))
-    return connection.start_retirement();
   const ServerVerifier::Verdict verdict =
       verify_server(connection, received.welcome.incarnation, received.service_name, now);
   Peer& peer = connection.get_peer();
@@ -276,8 +266,7 @@ void ConnectionPool::accept_welcome(ClientConnection& connection, const Received
     if (peer.queued_count == 0 && !peer.verifier.get_lookup_failure_message().empty())
       connection.start_retirement();
   }
-  if (verdict == ServerVerifier::Verdict::kAccepted)
-    connection.handle_welcome(received.welcome, received.source, received.arrival_time);
+  if (verdict == ServerVerifier::Verdict::kAccepted) connection.handle_welcome(received);
   if (const Channel* channel = connection.get_channel()) {
     local_ids_[channel->peer_connection_id] = connection.get_id();
     invalidate_pinned_sessions(peer, received.welcome.incarnation);
@@ -287,8 +276,8 @@ void ConnectionPool::accept_welcome(ClientConnection& connection, const Received
 
 void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, TimePoint arrival_time,
                                     TimePoint now) {
-  std::string_view service_name;
-  const auto* welcome = open_hello_answer<Welcome>(datagram, service_name);
+  HandshakeParameters parameters;
+  const auto* welcome = open_hello_answer<Welcome>(datagram, parameters);
   ClientConnection* connection =
       welcome != nullptr ? find_connection(welcome->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
@@ -296,7 +285,9 @@ void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, Ti
     ++context_.statistics.datagrams_stale;
     return;
   }
-  accept_welcome(*connection, {*welcome, std::string(service_name), source, arrival_time}, now);
+  accept_welcome(
+      *connection,
+      {*welcome, *parameters.key_exchange, std::string(parameters.service_name), source, arrival_time}, now);
   update_connection(*connection, now);
 }
 
@@ -309,17 +300,18 @@ void ConnectionPool::handle_route_answer(const Notice& notice, std::string_view 
     probe = peer->connections[index]->find_probe(notice.handshake.client_nonce);
   if (probe == nullptr || !is_from_dialled_server(notice, source, probe->route.address)) {
     ++context_.statistics.datagrams_stale;
-  } else if (notice.value == 0 && peer->verifier.accepts_service(service_name)) {
+  } else if ((notice.value & Notice::kDrainingFlag) == 0 && peer->verifier.accepts_service(service_name)) {
     probe->incarnation = notice.incarnation;
+    probe->is_server_full = (notice.value & Notice::kFullFlag) != 0;
     arm_peer_timer(*peer, now);
   }
 }
 
 void ConnectionPool::handle_notice(ByteView datagram, const Address& source, TimePoint now) {
-  std::string_view service_name;
-  const auto* notice = open_hello_answer<Notice>(datagram, service_name);
+  HandshakeParameters parameters;
+  const auto* notice = open_hello_answer<Notice>(datagram, parameters);
   if (notice != nullptr && notice->reason == NoticeReason::kRouteAlive)
-    return handle_route_answer(*notice, service_name, source, now);
+    return handle_route_answer(*notice, parameters.service_name, source, now);
   ClientConnection* connection =
       notice != nullptr ? find_connection(notice->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
@@ -329,7 +321,7 @@ void ConnectionPool::handle_notice(ByteView datagram, const Address& source, Tim
   } else if (notice->reason != NoticeReason::kWrongService) {
     connection->handle_notice(*notice, source, now);
   } else if (connection->is_awaiting_answer() && connection->get_handshake().verify_answer(*notice, source)) {
-    verify_server(*connection, notice->incarnation, service_name, now);
+    verify_server(*connection, notice->incarnation, parameters.service_name, now);
   } else {
     ++context_.statistics.datagrams_stale;
   }
@@ -416,8 +408,6 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
   if (get_next_wake_time() > now) return false;
   if (peer_timers_.get_next_wake_time() <= now) [[unlikely]]
     run_peer_timers(now);
-  if (get_rotation_step_time() <= now) [[unlikely]]
-    run_rotation_step(now);
 
   boost::container::static_vector<ClientConnection*, kMaxConnectionsPerPoll + 1> due_connections;
   while (due_connections.size() < kMaxConnectionsPerPoll) {
@@ -477,91 +467,15 @@ void ConnectionPool::send_bulk_batch(ClientConnection& connection) {
 }
 
 void ConnectionPool::handle_key_change(TimePoint now) {
-  const KeyRing& key_ring = context_.key_ring;
   for (auto& [name, peer] : peers_) peer.key_id = kInsecureKeyId;
-  const auto has_later_key = [&](const ClientConnection* connection) {
-    return connection != nullptr && connection->get_channel() != nullptr &&
-           connection->get_channel()->key_id != key_ring.get_key_ids().front();
-  };
+  const Duration interval =
+      std::min(kMaxKeyOfferInterval, kKeyOfferSpread / static_cast<std::int64_t>(connections_.size() + 1));
+  TimePoint idle_offer_time = now;
   connections_.visit_objects([&](ClientConnection& connection) {
-    const bool is_checked = !connection.is_checking_keys();
-    if (is_checked && !has_later_key(&connection)) return connection.get_handshake().restart_key_search();
-    // Calls use this connection until its successor is ready, so that none waits for the handshake.
-    if (is_checked && connection.get_peer().connection == &connection &&
-        key_ring.has_key(connection.get_channel()->key_id))
-      return;
-    connection.start_retirement();
-    update_connection(connection, now);
+    connection.handle_key_change(idle_offer_time, now);
+    scheduler_.schedule_connection(connection, now);
+    idle_offer_time += interval;
   });
-  pending_predecessor_ids_.clear();
-  for (const auto& [name, peer] : peers_) {
-    if (has_later_key(peer.connection) &&
-        std::ranges::none_of(peer.parallel_connections, &ClientConnection::is_successor))
-      pending_predecessor_ids_.push_back(peer.connection->get_id());
-  }
-  rotation_step_interval_ = std::min(
-      kMaxRotationStepInterval,
-      kTargetRotationDuration / (std::ssize(pending_predecessor_ids_) + std::ssize(pending_close_ids_) + 1));
-}
-
-ClientConnection* ConnectionPool::find_predecessor(std::uint64_t id) const {
-  ClientConnection* const connection = connections_.find_object(id);
-  return connection != nullptr && connection->get_peer().connection == connection ? connection : nullptr;
-}
-
-void ConnectionPool::run_rotation_step(TimePoint now) {
-  if (scheduler_.get_next_wake_time() <= now && now < last_rotation_step_time_ + kMaxRotationStepInterval)
-    return;
-  last_rotation_step_time_ = now;
-  if (!pending_predecessor_ids_.empty()) return start_next_succession(now);
-  ClientConnection* const connection = connections_.find_object(pending_close_ids_.back());
-  pending_close_ids_.pop_back();
-  if (connection != nullptr) update_connection(*connection, now);
-}
-
-void ConnectionPool::start_next_succession(TimePoint now) {
-  ClientConnection* const predecessor = find_predecessor(pending_predecessor_ids_.back());
-  pending_predecessor_ids_.pop_back();
-  if (predecessor == nullptr) return;
-  // If the server has expired it, a successor would take an entry of max_connections for no call.
-  if (predecessor->is_idle() && !predecessor->has_recent_ack(now)) {
-    predecessor->start_retirement();
-    return update_connection(*predecessor, now);
-  }
-  ClientConnection& successor = connections_.create_object(context_, queues_, predecessor->get_peer());
-  successor.start_succession();
-  update_connection(successor, now);
-}
-
-bool ConnectionPool::has_successor() const {
-  return !pending_predecessor_ids_.empty() || std::ranges::any_of(peers_, [](const auto& entry) {
-    return std::ranges::any_of(entry.second.parallel_connections, &ClientConnection::is_successor);
-  });
-}
-
-// The end of a successor retires its predecessor.
-void ConnectionPool::cancel_successions(bool requires_named_keys, TimePoint now) {
-  connections_.visit_objects([&](ClientConnection& connection) {
-    if (!connection.is_successor()) return;
-    const ClientConnection* const predecessor = connection.get_peer().connection;
-    if (requires_named_keys && predecessor != nullptr && !predecessor->may_server_name_keys()) return;
-    connection.start_retirement();
-    update_connection(connection, now);
-  });
-  for (const std::uint64_t id : std::exchange(pending_predecessor_ids_, {})) {
-    ClientConnection* const predecessor = find_predecessor(id);
-    if (predecessor == nullptr) continue;
-    if (requires_named_keys && !predecessor->may_server_name_keys()) {
-      pending_predecessor_ids_.push_back(id);
-      continue;
-    }
-    predecessor->start_retirement();
-    if (predecessor->is_idle() && predecessor->get_peer().parallel_connections.empty()) {
-      pending_close_ids_.push_back(id);
-    } else {
-      update_connection(*predecessor, now);
-    }
-  }
 }
 
 void ConnectionPool::close_connections(const CallError& error, TimePoint now) {

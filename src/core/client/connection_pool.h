@@ -48,8 +48,7 @@ class ConnectionPool {
   bool run_connections(TimePoint receive_horizon, TimePoint now,
                        const std::function<bool()>& finish_callbacks);
   TimePoint get_next_wake_time() const {
-    return std::min(
-        {scheduler_.get_next_wake_time(), peer_timers_.get_next_wake_time(), get_rotation_step_time()});
+    return std::min({scheduler_.get_next_wake_time(), peer_timers_.get_next_wake_time()});
   }
 
   /// Applies CallExchange::abandon_calls to every connection of `peer`.
@@ -57,13 +56,8 @@ class ConnectionPool {
   /// Sends the untransmitted calls of `peer` to `address`; see RouteSelector::apply_redirect. Not for use
   /// inside a callback.
   void apply_redirect(Peer& peer, const Address& address, const AttemptStart& attempt_start, TimePoint now);
-  /// Replaces the connections that do not use the first key of the ring.
+  /// Makes each connection offer the keys that the ring now has.
   void handle_key_change(TimePoint now);
-  /// True while a connection that handle_key_change replaces still takes new calls.
-  bool has_successor() const;
-  /// Retires those connections now, so that new calls wait for a handshake. With `requires_named_keys`, only
-  /// those for which ClientConnection::may_server_name_keys holds.
-  void cancel_successions(bool requires_named_keys, TimePoint now);
   /// Closes every connection and fails every call.
   void close_connections(const CallError& error, TimePoint now);
   void list_connections(std::vector<ConnectionInfo>& output, TimePoint now) const;
@@ -82,9 +76,9 @@ class ConnectionPool {
   void detach_peer(Peer& peer);
   void erase_unused_peer(Peer& peer, TimePoint now);
 
-  /// As open_authenticated for a Welcome or a Notice, and sets `service_name`.
+  /// As open_authenticated for a Welcome or a Notice, and sets `parameters`.
   template <class Answer>
-  const Answer* open_hello_answer(ByteView datagram, std::string_view& service_name);
+  const Answer* open_hello_answer(ByteView datagram, HandshakeParameters& parameters);
   /// Applies the verdict on the server that answered the handshake of `connection`.
   ServerVerifier::Verdict verify_server(ClientConnection& connection, std::uint64_t incarnation,
                                         std::string_view service_name, TimePoint now);
@@ -96,17 +90,6 @@ class ConnectionPool {
   void update_route(Peer& peer, TimePoint now);
   /// Never postpones the timer.
   void arm_peer_timer(Peer& peer, TimePoint now);
-
-  TimePoint get_rotation_step_time() const {
-    return pending_predecessor_ids_.empty() && pending_close_ids_.empty()
-               ? TimePoint::max()
-               : last_rotation_step_time_ + rotation_step_interval_;
-  }
-  /// Returns null unless the connection with `id` is still Peer::connection.
-  ClientConnection* find_predecessor(std::uint64_t id) const;
-  /// Starts one pending successor or CLOSE.
-  void run_rotation_step(TimePoint now);
-  void start_next_succession(TimePoint now);
 
   CoreContext& context_;
   CallQueues& queues_;
@@ -121,12 +104,6 @@ class ConnectionPool {
   std::unordered_map<std::uint64_t, std::uint64_t> local_ids_;
   /// The connection that handled the latest data datagram and has not been updated since.
   ClientConnection* receiving_connection_ = nullptr;
-  /// The connections that handle_key_change replaces, and that have no successor yet.
-  std::vector<std::uint64_t> pending_predecessor_ids_;
-  /// Idle connections that cancel_successions has retired, and whose CLOSE is not scheduled yet.
-  std::vector<std::uint64_t> pending_close_ids_;
-  TimePoint last_rotation_step_time_;
-  Duration rotation_step_interval_{};
 };
 
 }  // namespace crpc::detail

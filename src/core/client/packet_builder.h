@@ -19,11 +19,11 @@ class PacketBuilder {
         items_(items),
         header_(header),
         traffic_class_(traffic_class),
-        sends_fingerprints_(channel.sends_fingerprints),
         reply_datagram_bytes_(channel.get_reply_datagram_bytes()),
         initial_window_bytes_(window_bytes),
         window_bytes_(window_bytes),
         now_(now) {
+    header_.window_order |= channel.key_offer_parity;
     header_.backlogged_rate = congestion.take_rate_code();
     writer_.begin_batch(channel, DatagramType::kClientData);
     write_header();
@@ -60,7 +60,7 @@ class PacketBuilder {
 
   /// Returns the size of what write_fingerprint writes.
   std::size_t count_fingerprint_bytes(std::uint32_t fingerprint) const {
-    return fingerprint != 0 && sends_fingerprints_ ? kFrameBytes<FingerprintFrame> : 0;
+    return fingerprint != 0 ? kFrameBytes<FingerprintFrame> : 0;
   }
   /// Precedes a REQUESTS or PUSH frame. The caller has reserved room for both.
   void write_fingerprint(std::uint32_t fingerprint) {
@@ -128,7 +128,6 @@ class PacketBuilder {
   RingQueue<SentItem>& items_;
   ClientHeader header_;
   TrafficClass traffic_class_;
-  bool sends_fingerprints_;
   std::size_t reply_datagram_bytes_;
   std::size_t initial_window_bytes_;
   std::size_t window_bytes_;

@@ -155,24 +155,6 @@ using SessionList =
     boost::intrusive::list<ClientSession, boost::intrusive::member_hook<ClientSession, ReadyHook, kHook>,
                            boost::intrusive::constant_time_size<false>>;
 
-/// A connection that a HELLO can name, to take over its entry of the server's max_connections.
-struct Predecessor {
-  /// The server's id of the connection, or zero for none.
-  std::uint64_t connection_id = 0;
-  std::uint8_t thread_index = 0;
-  /// The server lacks kThreadPoolFeature, so it passes the HELLO to `thread_index` even if that is blocked.
-  bool pins_thread = false;
-  /// It was silent while its server answered route probes.
-  bool is_thread_stuck = false;
-};
-
-/// A connection that has ended without an answer of its server, which may keep it until `expiry_time`.
-struct AbandonedConnection {
-  Predecessor predecessor;
-  Address address;
-  TimePoint expiry_time;
-};
-
 /// A server name, an expected service and their sessions, which outlive any one connection.
 struct Peer {
   Peer(std::uint64_t peer_id, RouteSelector selector, std::string service_name)
@@ -226,9 +208,8 @@ struct Peer {
   /// Consecutive connections that the server dropped before their first ack. The next handshake takes it.
   std::uint32_t eviction_count = 0;
   /// The key that the next handshake tries first, or one that is not in the ring for the first of the ring.
-  /// It only shortens the search; see Handshake::start_key_check.
+  /// It saves the round trip in which the server names its choice.
   KeyId key_id = kInsecureKeyId;
-  AbandonedConnection abandoned_connection;
   AnswerDelay answer_delay;
   /// Of the server of the latest connection. It is set before any call is queued.
   std::shared_ptr<PeerStatistics> statistics;

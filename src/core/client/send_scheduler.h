@@ -68,9 +68,7 @@ class SendScheduler {
   TimePoint get_batch_end_time() const;
   /// Returns when the CallBackoff lets the unsent calls leave. Requires one.
   TimePoint get_backoff_end_time() const;
-  bool is_yield_requested() const {
-    return channel_.has_yield_feature && recovery_.get_batch_delay(TrafficClass::kBulk) == kYieldInterval;
-  }
+  bool is_yield_requested() const { return recovery_.get_batch_delay(TrafficClass::kBulk) == kYieldInterval; }
   /// Returns the interval that transfers leave per full GSO batch.
   Duration get_bulk_interval(TimePoint now) const;
   void update_client_batch_delay(TimePoint due_time, TimePoint now);

@@ -16,14 +16,6 @@ class CongestionController {
   /// Returns a flow for the transfers of the same connection, which starts with this one's initial window.
   CongestionController make_bulk_flow(std::uint32_t jitter_seed) const;
 
-  /// Continues `other`, a flow on the same path that sends nothing new. Each keeps its own bytes in flight.
-  void inherit_state(const CongestionController& other) {
-    Pacer pacer = pacer_;
-    pacer.limits = other.pacer_.limits;
-    *this = other;
-    pacer_ = pacer;
-  }
-
   void record_ack(AckSample sample);
   /// `lost_count` of `datagram_count` datagrams were lost.
   void record_delivery(PathDirection direction, double datagram_count, double lost_count) {

@@ -17,6 +17,8 @@ struct RouteProbe {
   ProbeNonce nonce;
   /// Of the server that answered, or zero.
   std::uint64_t incarnation = 0;
+  /// That server is at max_connections.
+  bool is_server_full = false;
 };
 
 /// Returns the probe with `nonce`, or null.

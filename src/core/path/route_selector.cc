@@ -79,10 +79,10 @@ bool RouteSelector::record_server(std::uint64_t incarnation, TimePoint now) {
   return false;
 }
 
-bool RouteSelector::is_server_answering(std::uint64_t incarnation) const {
+bool RouteSelector::would_server_accept_connection(std::uint64_t incarnation) const {
   const RouteProbe* answer = failure_search_ ? failure_search_->find_best_answer(incarnation) : nullptr;
-  return answer != nullptr && answer->route == route_ &&
-         (incarnation == 0 || answer->incarnation == incarnation);
+  return answer != nullptr && answer->route == route_ && answer->incarnation == incarnation &&
+         !answer->is_server_full;
 }
 
 std::span<const RouteProbe> RouteSelector::record_failure(bool is_definite, std::uint64_t incarnation,

@@ -44,10 +44,9 @@ class RouteSelector {
   /// True if the application's latest list has the route's address as its first, and the route has not left
   /// it since.
   bool is_chosen_by_application() const { return has_replaced_list_ && route_.address == first_address_; }
-  /// True if `incarnation` has answered the search on the current route. A connection that stays silent
-  /// nevertheless is on a thread of that server that hangs.
-  /// An `incarnation` of zero matches any server.
-  bool is_server_answering(std::uint64_t incarnation) const;
+  /// True if `incarnation` has answered the search on the current route, and is below max_connections. A
+  /// connection that stays silent nevertheless is on a thread that hangs, and a new one would help.
+  bool would_server_accept_connection(std::uint64_t incarnation) const;
 
   /// Changes to `route`, on which `incarnation` has answered unless it is zero.
   void change_route(Route route, std::uint64_t incarnation);

@@ -52,6 +52,8 @@ class LossRecovery {
   /// next probe from below.
   bool record_probe(TimePoint now, Duration min_backoff = {});
 
+  void record_handshake_rtt(Duration rtt, TimePoint now) { rtt_.record_handshake_rtt(rtt, now); }
+
   /// Starts to load what handle_ack needs from outside this object.
   void prefetch_state() const { packets_.prefetch_front(); }
   /// False if `ack` names a packet that was never sent.

@@ -16,6 +16,13 @@ class RttEstimator {
   /// Returns the shortest delay that counts as a stall on a path with `rtt`.
   static Duration compute_stall_duration(Duration rtt) { return kMinStallDuration + 8 * rtt; }
 
+  /// `rtt` is at least the round trip of the handshake, and counts for the base round-trip time. When many
+  /// clients connect at once, it may be the only one that does not wait behind the others' packets.
+  void record_handshake_rtt(Duration rtt, TimePoint now) {
+    previous_minimum_ = rtt;
+    period_end_time_ = now + kMinimumPeriod;
+  }
+
   /// `network_rtt` is `rtt` less the time spent in the server. Returns true if the round-trip time has
   /// collapsed, because a stall or a slowdown has ended. Smoothing would take 50 samples to forget that.
   bool record_sample(Duration rtt, Duration network_rtt, TimePoint now) {

@@ -124,7 +124,7 @@ class AdmissionController {
     if (!entry.transfer->record_range(end_offset, now_)) return true;
     if (entry.request)
       return !entry.transfer->check_infeasibility(now_) && !entry.transfer->check_imminent_timeout(now_);
-    if (connection.has_yield_feature) entry.transfer->update_priority(now_);
+    entry.transfer->update_priority(now_);
     return true;
   }
   TimePoint get_transfer_expiry_time() const { return transfers_.get_expiry_time(); }

@@ -101,7 +101,7 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   if (connections_.is_draining() && !is_inspection_method(parameters.method) &&
       !is_control_method(parameters.method))
     return RefusalReason::kDraining;
-  if (admission_.get_time() >= get_connection().key_expiry_time) return RefusalReason::kKeyRetired;
+  if (!get_connection().has_valid_key) return RefusalReason::kKeyRetired;
   RegisteredMethod* target = find_target(parameters.method);
   if (target == nullptr) return RefusalReason::kUnknownMethod;
   if (is_at_deferral_limit(parameters.method)) return RefusalReason::kDeferredCallLimit;
@@ -226,7 +226,7 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
 // A client without the feature limits the interval to its max_batch_delay, so its queue would raise the
 // interval of the others without bound. Its batches count as those of small calls.
 void CallDispatcher::record_transfer_bytes(std::size_t byte_count) {
-  if (get_connection().has_bulk_delay_feature) context_.server_bulk_delay.record_bytes(byte_count);
+  context_.server_bulk_delay.record_bytes(byte_count);
 }
 
 void CallDispatcher::handle_frame(const PushFrame& frame) {
@@ -258,12 +258,12 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
   }
 }
 
-// The call was admitted with its first fragment, so a drain does not refuse it now. An expired key does,
+// The call was admitted with its first fragment, so a drain does not refuse it now. A dropped key does,
 // because the client chooses when the last fragment arrives.
 void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& parameters) {
   RegisteredMethod* target = find_target(parameters.method);
   if (target == nullptr) return refuse_transfer(entry, RefusalReason::kUnknownMethod);
-  if (admission_.get_time() >= get_connection().key_expiry_time) {
+  if (!get_connection().has_valid_key) {
     count_refusal(parameters.method, RefusalReason::kKeyRetired);
     return refuse_transfer(entry, RefusalReason::kKeyRetired);
   }

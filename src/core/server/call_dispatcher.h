@@ -55,6 +55,8 @@ class CallDispatcher {
   void handle_frame(const CloseFrame& /*frame*/) { is_closed_ = true; }
   void handle_frame(const MtuProbeFrame& frame);
   void handle_frame(const PathResponseFrame& frame);
+  /// ServerEngine has handled it.
+  void handle_frame(const KeyOfferFrame& /*frame*/) {}
   void handle_frame(const FingerprintFrame& frame) { fingerprint_ = frame.fingerprint; }
 
   ServerConnection& get_connection() const { return *replies_.get_connection(); }

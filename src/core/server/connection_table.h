@@ -1,8 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
-#include <unordered_map>
 
 #include "core/core_context.h"
 #include "core/server/server_connection.h"
@@ -11,19 +9,29 @@
 
 namespace crpc::detail {
 
-/// Calls that were already on their way when a key was retired still run.
-inline constexpr Duration kRetiredKeyGracePeriod = std::chrono::milliseconds(500);
-
-/// The lifetime of incoming connections: handshake, confirmation, expiry, retirement and RESET.
+/// The lifetime of incoming connections: their limits, confirmation, keys, expiry and RESET.
 class ConnectionTable {
  public:
+  /// A connection expires unless its client confirms it within this time.
+  static constexpr Duration kUnconfirmedTimeout = std::chrono::seconds(5);
+
   /// Without `group` the endpoint is a server by itself.
   ConnectionTable(CoreContext& context, ServerMemory& memory, std::shared_ptr<ServerGroup> group,
                   std::size_t socket_index);
 
-  void handle_hello(ByteView datagram, const ReceivedBatch& batch, TimePoint now);
-  /// Handles a HELLO that another socket has authenticated and assigned to this one.
-  void accept_forwarded_hello(const ReceivedHello& received, TimePoint now);
+  /// True if every entry of max_connections belongs to a confirmed connection.
+  bool is_full() const {
+    return count_confirmed_connections() >= max_connections_ || !connections_.has_unused_ids();
+  }
+  /// Returns how many connections can be added before that evicts an unconfirmed one.
+  std::size_t count_free_entries() const {
+    return std::min(max_connections_ - connections_.size(),
+                    max_unconfirmed_connections_ - unconfirmed_count_);
+  }
+  std::size_t get_unconfirmed_count() const { return unconfirmed_count_; }
+  std::size_t get_max_unconfirmed_count() const { return max_unconfirmed_connections_; }
+  /// Adds an unconfirmed connection. The table is not full.
+  ServerConnection& add_connection(const Channel& channel, TimePoint now);
   /// Tells the sender of `batch` that the connection of `datagram` does not exist.
   void send_reset(const DataHeader& header, ByteView datagram, const ReceivedBatch& batch);
 
@@ -47,11 +55,15 @@ class ConnectionTable {
   bool is_draining() const { return is_draining_; }
   /// True if a connection with unacknowledged calls has expired since start_drain.
   bool has_expired_calls() const { return has_expired_calls_; }
-  /// Starts the grace period of each connection whose key has left the key ring.
-  void retire_removed_keys(TimePoint now);
+  /// Gives each connection the first key that its client offers and the key ring now has.
+  void handle_key_change();
+  /// Applies `frame`, of the client's packet `packet_number` with `header`, unless a later offer has
+  /// overtaken it. Returns the answer.
+  KeyChoiceFrame handle_key_offer(ServerConnection& connection, const KeyOfferFrame& frame,
+                                  const ClientHeader& header, std::uint64_t packet_number);
   /// True if the client should move its new calls to another connection.
   bool is_retiring(const ServerConnection& connection) const {
-    return is_draining_ || connection.key_expiry_time != TimePoint::max();
+    return is_draining_ || !connection.has_valid_key;
   }
 
   std::uint64_t get_incarnation() const { return incarnation_; }
@@ -62,24 +74,8 @@ class ConnectionTable {
   std::size_t divide_limit(std::size_t limit) const {
     return group_ ? group_->divide_limit(limit, socket_index_) : limit;
   }
-  /// Applies the current name of the connection's key.
-  void assign_identity(ServerConnection& connection);
-  bool owns_dialled_address(const ReceivedHello& received) const;
-  void send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value);
-  /// Ignores a retransmitted HELLO, whose nonce is in `wrong_service_nonces_`.
-  void count_wrong_service_handshake(const Nonce& client_nonce);
-  /// Returns the id of the predecessor of `hello`, or of the last of its confirmed successors. Returns
-  /// nothing if `hello` is a late copy from the handshake of one of those.
-  std::optional<std::uint64_t> find_entry_holder(const Hello& hello) const;
-  /// Accepts or refuses a connection that was assigned to this socket.
-  void admit_connection(const ReceivedHello& received, TimePoint now);
-  ServerConnection& accept_connection(const ReceivedHello& received, TimePoint now);
-  /// Returns the connection that shares the entry of `predecessor_id`, or null, and clears its
-  /// `shares_entry`.
-  ServerConnection* detach_successor(std::uint64_t predecessor_id);
-  std::size_t count_used_entries() const {
-    return connections_.size() - replacement_ids_.size() - successor_ids_.size();
-  }
+  /// Sets the key of `connection` and its identity. Without a common key, it keeps its last identity.
+  void select_key(ServerConnection& connection);
   std::size_t count_confirmed_connections() const { return connections_.size() - unconfirmed_count_; }
   void publish_connection_count();
   void postpone_expiry(ServerConnection& connection, TimePoint now);
@@ -100,14 +96,6 @@ class ConnectionTable {
   IntrusiveList<ServerConnection, ExpiryTag> confirmed_;
   IntrusiveList<ServerConnection, ExpiryTag> unconfirmed_;
   std::size_t unconfirmed_count_ = 0;
-  /// From the id of each connection with `is_superseded` to that of its confirmed successor.
-  std::unordered_map<std::uint64_t, std::uint64_t> replacement_ids_;
-  /// From the id of an unconfirmed connection to that of its predecessor.
-  std::unordered_map<std::uint64_t, std::uint64_t> predecessor_ids_;
-  /// From the id of a predecessor to that of the connection with `shares_entry`.
-  std::unordered_map<std::uint64_t, std::uint64_t> successor_ids_;
-  /// Those of the latest handshakes that expected another service name, newest first.
-  std::array<Nonce, 8> wrong_service_nonces_{};
 };
 
 }  // namespace crpc::detail

@@ -84,9 +84,7 @@ class InlineCall final : public CallContext {
   std::uint64_t get_sequence() const { return sequence_; }
   /// Returns null unless the side table has the running call.
   SideEntry* get_entry() const { return entry_; }
-  CallLifetime get_lifetime() const {
-    return {arrival_time_, deadline, has_discard_flag_ && replies_.get_connection()->has_discard_feature};
-  }
+  CallLifetime get_lifetime() const { return {arrival_time_, deadline, has_discard_flag_}; }
   /// The running call has moved to the HeldCallQueue.
   void mark_held() {
     count_deferral();

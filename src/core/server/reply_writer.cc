@@ -167,9 +167,7 @@ void ReplyWriter::write_ack_header(const PacketAck& ack, TimePoint now) {
            << AckHeader::kPeerOrderShift;
   const auto batch_delay_us =
       std::min<std::uint64_t>(get_next_interval(ack.is_bulk) / std::chrono::microseconds(1), UINT16_MAX);
-  auto window_order = static_cast<std::uint8_t>(connection_->window.get_order());
-  if (connection_->has_named_key_feature && context_.key_ring.has_named_key())
-    window_order |= AckHeader::kNamedKeyFlag;
+  const auto window_order = static_cast<std::uint8_t>(connection_->window.get_order());
   new (writer_.get_datagram_start())
       AckHeader{flags,          ack.largest_number, ack.mask,  encode_ticks<3>(ack_delay),
                 batch_delay_us, window_order,       link_load_};

@@ -31,7 +31,7 @@ class ReplyWriter {
   void send_close(ServerConnection& connection);
   /// Charges the time since `start_time` to the connection of the open reply, if there is one.
   void record_work(TimePoint start_time) {
-    if (connection_ != nullptr && connection_->has_thread_pool_feature)
+    if (connection_ != nullptr)
       saturation_.record_work(connection_->id, start_time, context_.clock->get_time());
   }
   /// Sends the held replies whose time has come.
@@ -72,6 +72,10 @@ class ReplyWriter {
   void repeat_answer(std::uint64_t sequence);
   /// Writes the bytes of `range` that `response` has.
   void write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window);
+  void write_key_choice(const KeyChoiceFrame& choice) {
+    reserve_bytes(kFrameBytes<KeyChoiceFrame>);
+    writer_.append_frame<KeyChoiceFrame>(choice);
+  }
   /// Answers a POLL.
   void repeat_outcomes(std::uint64_t max_packet_number);
 

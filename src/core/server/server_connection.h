@@ -3,6 +3,7 @@
 #include "core/admission/postponed_queue.h"
 #include "core/admission/time_share.h"
 #include "core/channel.h"
+#include "core/connection/key_offer.h"
 #include "core/path/path_validator.h"
 #include "core/server/ack_queue.h"
 #include "core/server/call_holder.h"
@@ -51,15 +52,8 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// Of the latest ClientHeader.
   std::uint8_t backlogged_rate = 0;
   bool is_confirmed = false;
-  /// It is unconfirmed, and shares the entry of max_connections that its predecessor holds.
-  bool shares_entry = false;
-  /// Such a successor is confirmed, so this connection no longer counts against max_connections.
-  bool is_superseded : 1 = false;
-  bool has_named_key_feature : 1 = false;
-  bool has_thread_pool_feature : 1 = false;
-  bool has_discard_feature : 1 = false;
-  bool has_bulk_delay_feature : 1 = false;
-  bool has_yield_feature : 1 = false;
+  /// The server still has a key that the client has proven. Otherwise it refuses new calls.
+  bool has_valid_key = true;
   /// That packet pushed or pulled a byte range.
   bool is_highest_packet_bulk = false;
   /// Packets that were received since the latest reply left.
@@ -80,8 +74,8 @@ struct ServerConnection : ListHook<ExpiryTag> {
   TimePoint retry_time;
   /// When the highest packet arrived, until an ack has reported its delay. Otherwise TimePoint{}.
   TimePoint arrival_time;
-  /// Set when the connection's key is retired: new calls are refused from this time on.
-  TimePoint key_expiry_time = TimePoint::max();
+  /// Null while the client offers only the key of its handshake.
+  std::unique_ptr<KeyOffer> key_offer;
   PathValidator path_validator;
 };
 

@@ -7,11 +7,16 @@ namespace {
 
 constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
-/// A notice is not acknowledged, so it is repeated.
-constexpr std::uint8_t kNamedKeyNoticeCount = 4;
-/// Notices can go to every client of a server that still serves calls, so a poll sends only this many.
+/// Notices go to every client of a server that still finishes calls, so a poll sends only this many.
 constexpr std::size_t kNoticesPerStep = 16;
-constexpr Duration kKeyNoticeStepInterval = std::chrono::microseconds(500);
+
+/// True if the packet was sent after a KeyOfferFrame that has not arrived. Its calls would otherwise run with
+/// the identity of a key that the client has given up.
+bool follows_missing_key_offer(const ServerConnection& connection, const ClientHeader& header,
+                               std::uint64_t packet_number) {
+  return (header.window_order & ClientHeader::kKeyOfferParityFlag) != connection.channel.key_offer_parity &&
+         (!connection.key_offer || packet_number > connection.key_offer->get_packet_number());
+}
 
 }  // namespace
 
@@ -63,7 +68,7 @@ std::size_t ServerEngine::forward_run(const ReceivedBatch& batch, std::size_t of
 std::vector<SocketInbox::StoredBatch> ServerEngine::take_forwarded_datagrams(TimePoint now) {
   SocketInbox::Contents contents = get_inbox().take_contents();
   context_.statistics.forwarding_drops += contents.drop_count;
-  for (const ReceivedHello& hello : contents.hellos) connections_.accept_forwarded_hello(hello, now);
+  for (const ReceivedHello& hello : contents.hellos) handshakes_.admit_hello(hello, now);
   return std::move(contents.batches);
 }
 
@@ -161,6 +166,11 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
   if (connection == nullptr || !context_.accept_packet(connection->channel, packet.packet_number)) return;
   const auto& header = *read_layout<ClientHeader>(plaintext);
   const ByteView frames = plaintext.subspan(sizeof(ClientHeader));
+  const bool has_key_offer = static_cast<FrameType>(frames.front()) == FrameType::kKeyOffer;
+  if (follows_missing_key_offer(*connection, header, packet.packet_number) && !has_key_offer) [[unlikely]] {
+    ++context_.statistics.datagrams_stale;
+    return;
+  }
   PacketWindow& packets = connection->channel.received_packets;
   connection->window.advance_watermark(header.watermark, memory_);
 
@@ -180,6 +190,10 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
   const bool is_new_batch = replies_.get_connection() != connection;
   const std::size_t previous_bulk_bytes = context_.server_bulk_delay.get_byte_count();
   prepare_reply(*connection, header, packet.packet_number, now);
+  if (has_key_offer) [[unlikely]] {
+    replies_.write_key_choice(connections_.handle_key_offer(
+        *connection, *read_layout<KeyOfferFrame>(frames.subspan(1)), header, packet.packet_number));
+  }
   const bool is_open = dispatcher_.handle_frames(frames, arrival_time, now);
   packets.mark_received(packet.packet_number);
   const bool is_bulk = context_.server_bulk_delay.get_byte_count() != previous_bulk_bytes;
@@ -226,9 +240,10 @@ inline void ServerEngine::prepare_reply(ServerConnection& connection, const Clie
     replies_.begin_reply(connection);
     connections_.record_activity(connection, now);
   }
-  if (header.window_order > connection.window.get_order()) [[unlikely]] {
+  const std::uint8_t window_order = header.window_order % ClientHeader::kKeyOfferParityFlag;
+  if (window_order > connection.window.get_order()) [[unlikely]] {
     replies_.end_run();
-    connection.window.grow_window(header.window_order, memory_);
+    connection.window.grow_window(window_order, memory_);
   }
 }
 
@@ -244,29 +259,27 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   receive_horizon = std::min(receive_horizon, admission_.get_oldest_arrival_time());
   connections_.expire_connections(receive_horizon);
   // A check visits every connection, so it would delay the remaining notices of a round.
-  if (receive_horizon >= drain_monitor_.get_check_time() && retirement_notice_ids_.empty())
+  if (receive_horizon >= drain_monitor_.get_check_time() && drain_notice_ids_.empty())
     drain_monitor_.check_connections(connections_, receive_horizon);
-  // The grace period of a dropped key runs by the clock, so its notices cannot wait for the socket's backlog.
-  const bool is_notice_urgent = notice_time_ < grace_period_end_time_ && !connections_.is_draining();
-  if ((is_notice_urgent ? context_.clock->get_time() : receive_horizon) >= notice_time_)
-    send_retirement_notices();
-  if (receive_horizon >= named_key_notice_time_) send_named_key_notices(receive_horizon);
+  if (receive_horizon >= notice_time_) send_drain_notices();
   memory_.publish_usage(mailbox_->get_published_memory());
-  return has_replies;
+  const bool has_hellos = handshakes_.run_key_exchanges(receive_horizon);
+  return has_replies || has_hellos;
 }
 
 TimePoint ServerEngine::get_next_deadline() const {
-  return mailbox_->has_calls() || has_forwarded_datagrams() || admission_.has_postponed_batches()
+  return mailbox_->has_calls() || has_forwarded_datagrams() || admission_.has_postponed_batches() ||
+                 handshakes_.has_queued_hellos()
              ? TimePoint{}
-             : std::min({notice_time_, named_key_notice_time_, drain_monitor_.get_check_time(),
-                         replies_.get_release_time(), connections_.get_next_expiry_time(),
-                         admission_.get_transfer_expiry_time(),
+             : std::min({notice_time_, drain_monitor_.get_check_time(), replies_.get_release_time(),
+                         connections_.get_next_expiry_time(), admission_.get_transfer_expiry_time(),
                          dispatcher_.get_held_calls().get_next_deadline()});
 }
 
 void ServerEngine::start_drain() {
   if (!connections_.is_draining()) drain_monitor_.start_waiting(connections_, context_.clock->get_time());
-  schedule_retirement_notices(TimePoint{});
+  notice_time_ = TimePoint{};
+  notice_interval_ = kFirstNoticeInterval;
   connections_.start_drain();
   dispatcher_.revoke_admission();
 }
@@ -278,75 +291,33 @@ DrainState ServerEngine::get_drain_state() const {
                   connections_.has_expired_calls() ? DrainState::kIncomplete : DrainState::kComplete);
 }
 
-void ServerEngine::handle_key_change(TimePoint change_time) {
-  connections_.retire_removed_keys(change_time);
-  if (!has_named_key_ && context_.key_ring.has_named_key()) {
-    named_key_notice_count_ = kNamedKeyNoticeCount;
-    named_key_notice_time_ = TimePoint{};
+// An idle client must hear of a drain too. Otherwise its next call would go to a connection of a stopped
+// server and complete with unknown execution.
+void ServerEngine::send_drain_notices() {
+  if (drain_notice_ids_.empty()) {
+    for (const ServerConnection& connection : connections_.get_confirmed_connections())
+      drain_notice_ids_.push_back(connection.id);
+    if (drain_notice_ids_.empty()) {
+      notice_time_ = TimePoint::max();
+      return;
+    }
   }
-  has_named_key_ = context_.key_ring.has_named_key();
-  grace_period_end_time_ = change_time + kRetiredKeyGracePeriod;
-  schedule_retirement_notices(change_time);
-}
-
-void ServerEngine::schedule_retirement_notices(TimePoint start_time) {
-  notice_time_ = start_time;
-  notice_interval_ = kFirstNoticeInterval;
-  // A round of a drain already includes every connection.
-  if (!connections_.is_draining()) retirement_notice_ids_.clear();
-}
-
-void ServerEngine::send_next_notices(std::vector<std::uint64_t>& connection_ids, std::size_t max_count) {
-  for (std::size_t count = 0; count < max_count && !connection_ids.empty(); connection_ids.pop_back()) {
-    ServerConnection* const connection = connections_.find_connection(connection_ids.back());
+  for (std::size_t count = 0; count < kNoticesPerStep && !drain_notice_ids_.empty();
+       drain_notice_ids_.pop_back()) {
+    ServerConnection* const connection = connections_.find_connection(drain_notice_ids_.back());
     if (connection == nullptr) continue;
     replies_.begin_reply(*connection);
     ++count;
   }
   replies_.end_reply();
-  if (connection_ids.empty()) connection_ids.shrink_to_fit();
-}
-
-// An idle client must hear of a drain too. Otherwise its next call would go to a connection of a stopped
-// server and complete with unknown execution.
-void ServerEngine::send_retirement_notices() {
-  if (retirement_notice_ids_.empty()) {
-    for (const ServerConnection& connection : connections_.get_confirmed_connections()) {
-      if (connections_.is_retiring(connection)) retirement_notice_ids_.push_back(connection.id);
-    }
-    if (retirement_notice_ids_.empty()) {
-      notice_time_ = TimePoint::max();
-      return;
-    }
-  }
-  // A busy server makes up for the steps that it has missed within the grace period of a dropped key.
-  const Duration delay = connections_.is_draining()
-                             ? Duration{}
-                             : std::min(context_.clock->get_time(), grace_period_end_time_) - notice_time_;
-  const auto missed_step_count =
-      static_cast<std::size_t>(std::max(delay, Duration{}) / kKeyNoticeStepInterval);
-  send_next_notices(retirement_notice_ids_, (1 + missed_step_count) * kNoticesPerStep);
-  // Each notice causes a CLOSE. The receive horizon reaches `send_time` once the socket's current backlog
-  // is handled.
-  const TimePoint send_time = context_.clock->get_time();
-  notice_time_ = send_time + (connections_.is_draining() ? Duration{} : kKeyNoticeStepInterval);
-  if (!retirement_notice_ids_.empty()) return;
-  if (connections_.is_draining()) drain_monitor_.record_notice_round(send_time);
-  notice_time_ = send_time + notice_interval_;
+  // Each notice causes a CLOSE. The receive horizon reaches this time once the socket's current backlog is
+  // handled.
+  notice_time_ = context_.clock->get_time();
+  if (!drain_notice_ids_.empty()) return;
+  drain_notice_ids_.shrink_to_fit();
+  drain_monitor_.record_notice_round(notice_time_);
+  notice_time_ += notice_interval_;
   notice_interval_ = std::min(2 * notice_interval_, kMaxNoticeInterval);
-}
-
-void ServerEngine::send_named_key_notices(TimePoint now) {
-  if (named_key_notice_ids_.empty()) {
-    --named_key_notice_count_;
-    for (const ServerConnection& connection : connections_.get_confirmed_connections()) {
-      if (connection.has_named_key_feature) named_key_notice_ids_.push_back(connection.id);
-    }
-  }
-  send_next_notices(named_key_notice_ids_, kNoticesPerStep);
-  named_key_notice_time_ = now + kKeyNoticeStepInterval;
-  if (!named_key_notice_ids_.empty()) return;
-  named_key_notice_time_ = named_key_notice_count_ > 0 ? now + kFirstNoticeInterval : TimePoint::max();
 }
 
 void ServerEngine::list_connections(std::vector<ConnectionInfo>& output) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "core/connection/handshake_responder.h"
 #include "core/server/call_dispatcher.h"
 #include "core/server/drain_monitor.h"
 #include "core/server/thread_context.h"
@@ -26,7 +27,7 @@ class ServerEngine {
   }
 
   void handle_hello(ByteView datagram, const ReceivedBatch& batch, TimePoint now) {
-    connections_.handle_hello(datagram, batch, now);
+    handshakes_.handle_hello(datagram, batch, now);
   }
   /// Passes on the datagrams at `offset` of `batch` that are for one other socket, and returns their size.
   /// GRO merges the datagrams of one source port before the kernel steers them.
@@ -68,8 +69,7 @@ class ServerEngine {
 
   void start_drain();
   DrainState get_drain_state() const;
-  /// The grace period of a removed key starts at `change_time`, which may be in the past.
-  void handle_key_change(TimePoint change_time);
+  void handle_key_change() { connections_.handle_key_change(); }
   void list_connections(std::vector<ConnectionInfo>& output);
 
  private:
@@ -93,11 +93,7 @@ class ServerEngine {
                      TimePoint now);
   /// Challenges the source of `batch`, from which the authentic `datagram` came, if that is the newest.
   void challenge_path(ServerConnection& connection, ByteView datagram, const ReceivedBatch& batch);
-  void schedule_retirement_notices(TimePoint start_time);
-  /// Sends an ack to the last `max_count` of `connection_ids`, and removes those.
-  void send_next_notices(std::vector<std::uint64_t>& connection_ids, std::size_t max_count);
-  void send_retirement_notices();
-  void send_named_key_notices(TimePoint now);
+  void send_drain_notices();
 
   CoreContext& context_;
   std::shared_ptr<ServerGroup> group_;
@@ -105,21 +101,14 @@ class ServerEngine {
   std::shared_ptr<ReplyMailbox> mailbox_;
   ServerMemory memory_;
   ConnectionTable connections_;
+  HandshakeResponder handshakes_{context_, connections_, group_.get(), socket_index_};
   BatchDelayController batch_delay_;
   ReplyWriter replies_;
   AdmissionController admission_;
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
-  /// That of the latest key change.
-  TimePoint grace_period_end_time_;
-  /// The retiring connections that the current round has not reached.
-  std::vector<std::uint64_t> retirement_notice_ids_;
-  bool has_named_key_ = context_.key_ring.has_named_key();
-  /// This many further rounds of notices carry AckHeader::kNamedKeyFlag to idle clients.
-  std::uint8_t named_key_notice_count_ = 0;
-  TimePoint named_key_notice_time_ = TimePoint::max();
-  /// The connections that the current round has not reached.
-  std::vector<std::uint64_t> named_key_notice_ids_;
+  /// The connections that the current round of drain notices has not reached.
+  std::vector<std::uint64_t> drain_notice_ids_;
   DrainMonitor drain_monitor_;
   CallDispatcher dispatcher_;
 };

@@ -14,17 +14,18 @@ std::uint64_t draw_incarnation(const EntropySource& entropy) {
   return std::max<std::uint64_t>(1, draw_random<std::uint64_t>(entropy));
 }
 
+bool ServerGroup::is_full() {
+  for (std::size_t index = 0; index < get_socket_count(); ++index) {
+    if (!get_load(index).is_full) return false;
+  }
+  return true;
+}
+
 std::size_t ServerGroup::assign_socket(const Hello& hello, TimePoint now) {
-  const auto is_stalled = [&](std::size_t index) {
-    return inboxes_[index].get_oldest_time() < now - kStallDuration;
+  const auto is_unavailable = [&](std::size_t index) {
+    return inboxes_[index].get_oldest_time() < now - kStallDuration || get_load(index).is_full;
   };
-  const std::size_t predecessor_index = hello.predecessor_thread_index % get_socket_count();
-  if (hello.predecessor_id != 0 && !is_stalled(predecessor_index)) return predecessor_index;
-  const std::size_t socket_index = balancer_.assign_socket(
-      hello.handshake.client_connection_id,
-      [&](std::size_t index) { return is_stalled(index) || get_load(index).is_full; }, now);
-  // A full socket would refuse the successor, which has an entry beside its predecessor.
-  return hello.predecessor_id != 0 && get_load(socket_index).is_full ? predecessor_index : socket_index;
+  return balancer_.assign_socket(hello.handshake.client_connection_id, is_unavailable, now);
 }
 
 }  // namespace crpc::detail

@@ -61,6 +61,8 @@ class ServerGroup {
   DeferringMethods& get_deferring_methods() { return deferring_methods_; }
   ResponseEstimateTable& get_response_estimates() { return response_estimates_; }
 
+  /// True if every socket has its share of max_connections.
+  bool is_full();
   /// Returns the socket that gets the connection.
   std::size_t assign_socket(const Hello& hello, TimePoint now);
   /// Adds what `controller` has recorded to the server's batch delay, and gives it the result.

@@ -5,16 +5,19 @@
 #include <mutex>
 #include <vector>
 
-#include "wire/datagram.h"
 #include "wire/gso_batch.h"
+#include "wire/handshake_parameters.h"
 
 namespace crpc::detail {
 
-/// An authenticated HELLO and its addresses.
+/// A HELLO and its addresses.
 struct ReceivedHello {
   Hello hello;
   Address source;
   LocalAddress destination;
+  KeyExchangeMessage key_exchange{};
+  /// It has a recent retry token, so it is no replay of older traffic.
+  bool is_fresh = false;
 };
 
 /// What the other sockets of a server pass to one socket: the handshakes that are assigned to it, and the

@@ -19,6 +19,7 @@ enum FrameType : std::uint64_t {
   kClose,
   kMtuProbe,
   kPathResponse,
+  kKeyOffer = 15,
   kAnswers = 16,
   kOutcomes,
   kData,
@@ -26,15 +27,17 @@ enum FrameType : std::uint64_t {
   kMoreOutcomes,
   kMtuReply,
   kPathChallenge,
+  kKeyChoice = 31,
 };
 
-enum AnswerKind : std::uint64_t { kResponse, kFailure, kRefusal, kPending, kReceiving, kWaiting };
+enum AnswerKind : std::uint64_t { kResponse, kFailure, kRefusal, kPending, kReceiving };
 
 /// The sizes of the frames that the auditor skips, without the type.
 using FrameSizes = std::map<std::uint64_t, std::size_t>;
 const FrameSizes kSkippedClientFrames{
     {kPoll, 5}, {kPing, 1}, {kClose, 1}, {kMtuProbe, 3}, {kPathResponse, 8}};
-const FrameSizes kSkippedServerFrames{{kTiming, 14}, {kMoreOutcomes, 1}, {kMtuReply, 3}, {kPathChallenge, 8}};
+const FrameSizes kSkippedServerFrames{
+    {kTiming, 14}, {kMoreOutcomes, 1}, {kMtuReply, 3}, {kPathChallenge, 8}, {kKeyChoice, 25}};
 
 /// What one credit covers at the largest datagram size that the relay accepts.
 constexpr std::size_t kFragmentBytes = 1398;
@@ -44,7 +47,6 @@ constexpr std::size_t kRequestPrefixBytes = 16;
 /// An upper bound on the time between the client's computation of a budget and the relay's reading of it.
 constexpr std::chrono::seconds kMaxTransitTime{60};
 
-constexpr std::uint8_t kDiscardFeature = 0x20;
 constexpr std::uint64_t kDiscardFlag = 1;
 /// The start of a FAILURE: `timeout` and `executed`.
 constexpr std::string_view kExpiryPrefix("\1\0", 2);
@@ -102,6 +104,9 @@ void ConnectionAuditor::audit_client_payload(std::uint64_t packet_number, std::s
       case kRelease:
         audit_release(reader);
         break;
+      case kKeyOffer:
+        reader.read_bytes(reader.read_integer(2));
+        break;
       default:
         skip_frame(reader, type, kSkippedClientFrames);
     }
@@ -155,7 +160,7 @@ void ConnectionAuditor::record_budget(Call& call, std::uint64_t budget) const {
   const TimePoint deadline = context_.now + remaining_time;
   call.earliest_timeout = deadline - kMaxTransitTime;
   // The request reaches the server after the relay, so the server's expiry time is no earlier than this one.
-  if ((features_ & kDiscardFeature) != 0 && (budget & kDiscardFlag) != 0)
+  if ((budget & kDiscardFlag) != 0)
     call.discard_time = std::min(call.discard_time, deadline + remaining_time / 8);
 }
 
@@ -296,7 +301,7 @@ void ConnectionAuditor::audit_answers(ByteReader& reader, bool is_from_side_tabl
     const std::uint64_t kind_and_length = entries.read_integer(2);
     const std::uint64_t kind = kind_and_length >> 12;
     const std::string_view payload = entries.read_bytes(kind_and_length & 4095);
-    if (kind > kWaiting) throw ProtocolError(fmt::format("answer kind {} is not defined", kind));
+    if (kind > kReceiving) throw ProtocolError(fmt::format("answer kind {} is not defined", kind));
     if (kind == kPending) ++context_.findings.counts["pending_frames"];
     Call* call = find_answered_call(sequence);
     if (call == nullptr) continue;
@@ -365,7 +370,7 @@ void ConnectionAuditor::record_outcome(Call& call, std::uint64_t kind, std::stri
     if (context_.now < call.discard_time) {
       return context_.findings.report_violation(
           "response_changed",
-          "a response of session {} expired before its expiry time, or without the discard flag and feature",
+          "a response of session {} expired before its expiry time, or without the discard flag",
           call.session_index);
     }
     ++context_.findings.counts["expired_responses"];

@@ -18,7 +18,7 @@ using TimePoint = std::chrono::steady_clock::time_point;
 
 /// Settings and results that all auditors of a relay share.
 struct AuditContext {
-  std::string traffic_secret;
+  std::string key_log_path;
   /// What the sessions of the clients were configured with.
   std::uint32_t max_slots = 4096;
   std::uint32_t max_credits = 65535;
@@ -40,9 +40,8 @@ struct AuditContext {
 /// answer. The client's own interval contains that one, so every excess counted here is real.
 class ConnectionAuditor {
  public:
-  /// `features` are those of the connection's WELCOME.
-  ConnectionAuditor(AuditContext& context, std::uint16_t incarnation_index, std::uint8_t features)
-      : context_(context), incarnation_index_(incarnation_index), features_(features) {}
+  ConnectionAuditor(AuditContext& context, std::uint16_t incarnation_index)
+      : context_(context), incarnation_index_(incarnation_index) {}
 
   /// For every payload that the client sent, forwarded or not. Throws ProtocolError.
   void audit_client_payload(std::uint64_t packet_number, std::string_view payload);
@@ -102,7 +101,6 @@ class ConnectionAuditor {
 
   AuditContext& context_;
   std::uint16_t incarnation_index_;
-  std::uint8_t features_;
   std::uint64_t highest_packet_number_ = 0;
   /// The network duplicated or reordered the current client packet, so its calls and pulls may have ended.
   bool is_packet_late_ = false;

@@ -3,7 +3,7 @@
 namespace chaos {
 namespace {
 
-enum DatagramType : char { kHello = 1, kWelcome, kNotice, kReset, kClientData = 0x20, kServerData };
+enum DatagramType : char { kHello = 1, kWelcome, kNotice, kReset, kClientData = 0x30, kServerData };
 
 constexpr std::size_t kMaxDatagramBytes = 1500 - 28;
 
@@ -38,24 +38,23 @@ void DatagramAuditor::audit_datagram(std::string_view datagram) try {
 void DatagramAuditor::record_welcome(ByteReader& reader) {
   reader.read_bytes(4);  // key_id
   const std::uint64_t client_connection_id = reader.read_integer(8);
-  const std::string nonces(reader.read_bytes(32));
+  reader.read_bytes(16);  // client_nonce
   const std::uint64_t connection_id = reader.read_integer(8);
   const auto [position, is_new] =
       context_.incarnation_indexes.emplace(reader.read_integer(8), context_.incarnation_indexes.size());
   if (is_new) context_.incarnation_first_seen_ns.push_back(context_.now.time_since_epoch().count());
-  reader.read_bytes(1);  // version
-  const auto features = static_cast<std::uint8_t>(reader.read_integer(1));
-  handshakes_[connection_id] = {client_connection_id, nonces, position->second, features};
+  handshakes_[connection_id] = {client_connection_id, position->second};
 }
 
-// A repeated HELLO draws several WELCOMEs. The client's first data datagram shows which one it accepted.
+// A repeated HELLO can draw the WELCOMEs of several connections. The client's first data datagram shows which
+// one it accepted.
 DatagramAuditor::Connection& DatagramAuditor::find_or_create_connection(std::uint64_t server_connection_id) {
   auto position = connections_.find(server_connection_id);
   if (position != connections_.end()) return position->second;
   const Handshake& handshake = handshakes_[server_connection_id];
-  const std::string keys = derive_connection_keys(context_.traffic_secret, handshake.nonces);
-  Connection connection{Decryptor(keys.substr(0, 16)), Decryptor(keys.substr(16)),
-                        ConnectionAuditor(context_, handshake.incarnation_index, handshake.features)};
+  const auto [client_key, server_key] = key_log_.read_keys(server_connection_id);
+  Connection connection{Decryptor(client_key), Decryptor(server_key),
+                        ConnectionAuditor(context_, handshake.incarnation_index)};
   position = connections_.emplace(server_connection_id, std::move(connection)).first;
   connections_by_client_id_[handshake.client_connection_id] = &position->second;
   ++context_.findings.counts["connections"];

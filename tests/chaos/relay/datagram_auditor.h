@@ -18,9 +18,7 @@ class DatagramAuditor {
  private:
   struct Handshake {
     std::uint64_t client_connection_id = 0;
-    std::string nonces;
     std::uint16_t incarnation_index = 0;
-    std::uint8_t features = 0;
   };
 
   struct Connection {
@@ -33,6 +31,7 @@ class DatagramAuditor {
   Connection& find_or_create_connection(std::uint64_t server_connection_id);
 
   AuditContext& context_;
+  KeyLogReader key_log_{context_.key_log_path};
   std::unordered_map<std::uint64_t, Handshake> handshakes_;
   std::unordered_map<std::uint64_t, Connection> connections_;
   std::unordered_map<std::uint64_t, Connection*> connections_by_client_id_;

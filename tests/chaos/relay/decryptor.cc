@@ -1,8 +1,9 @@
 #include "relay/decryptor.h"
 
-#include <openssl/kdf.h>
-
 #include <array>
+#include <boost/algorithm/hex.hpp>
+#include <fstream>
+#include <sstream>
 
 #include "relay/byte_reader.h"
 
@@ -27,30 +28,22 @@ std::array<unsigned char, 12> make_nonce(std::uint64_t number, unsigned char suf
   return nonce;
 }
 
-std::string compute_hkdf(int mode, std::string_view key, std::string_view info, std::size_t size) {
-  const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> owner(
-      EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr), EVP_PKEY_CTX_free);
-  EVP_PKEY_CTX* context = owner.get();
-  std::string output(size, 0);
-  if (EVP_PKEY_derive_init(context) <= 0 || EVP_PKEY_CTX_set_hkdf_mode(context, mode) <= 0 ||
-      EVP_PKEY_CTX_set_hkdf_md(context, EVP_sha256()) <= 0 ||
-      EVP_PKEY_CTX_set1_hkdf_key(context, to_input(key), key.size()) <= 0 ||
-      EVP_PKEY_CTX_add1_hkdf_info(context, to_input(info), info.size()) <= 0 ||
-      EVP_PKEY_derive(context, to_output(output), &size) <= 0) {
-    throw std::runtime_error("OpenSSL cannot compute HKDF-SHA256");
-  }
-  return output;
-}
-
 }  // namespace
 
-std::string derive_traffic_secret(std::string_view cluster_key) {
-  return compute_hkdf(EVP_KDF_HKDF_MODE_EXTRACT_AND_EXPAND, cluster_key, "crpc v1 cluster key", 64)
-      .substr(32);
-}
-
-std::string derive_connection_keys(std::string_view traffic_secret, std::string_view nonces) {
-  return compute_hkdf(EVP_KDF_HKDF_MODE_EXPAND_ONLY, traffic_secret, nonces, 32);
+std::pair<std::string, std::string> KeyLogReader::read_keys(std::uint64_t connection_id) {
+  std::ifstream file(path_);
+  file.seekg(offset_);
+  // A last line without its newline is still being written.
+  for (std::string line; std::getline(file, line) && !file.eof(); offset_ += std::ssize(line) + 1) {
+    std::uint64_t id = 0;
+    std::string client_key;
+    std::string server_key;
+    std::istringstream(line) >> std::hex >> id >> client_key >> server_key;
+    keys_[id] = {boost::algorithm::unhex(client_key), boost::algorithm::unhex(server_key)};
+  }
+  if (!keys_.contains(connection_id))
+    throw ProtocolError(fmt::format("the key log '{}' lacks connection id {:016x}", path_, connection_id));
+  return keys_[connection_id];
 }
 
 Decryptor::Decryptor(std::string_view key)

@@ -3,15 +3,26 @@
 #include <openssl/evp.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
 
 namespace chaos {
 
-std::string derive_traffic_secret(std::string_view cluster_key);
-/// Returns the client's key followed by the server's. `nonces` is the client's followed by the server's.
-std::string derive_connection_keys(std::string_view traffic_secret, std::string_view nonces);
+/// Reads the file in which servers record their traffic keys under CRPC_KEY_LOG_FILE, as it grows.
+class KeyLogReader {
+ public:
+  explicit KeyLogReader(std::string path) : path_(std::move(path)) {}
+
+  /// Returns the client's key and the server's. Throws ProtocolError if the file lacks the connection.
+  std::pair<std::string, std::string> read_keys(std::uint64_t connection_id);
+
+ private:
+  std::string path_;
+  std::streamoff offset_ = 0;
+  std::map<std::uint64_t, std::pair<std::string, std::string>> keys_;
+};
 
 /// Decrypts the data datagrams of one direction of a connection.
 class Decryptor {

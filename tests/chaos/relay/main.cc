@@ -1,7 +1,6 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <boost/algorithm/hex.hpp>
 #include <fstream>
 #include <iostream>
 
@@ -48,7 +47,6 @@ int run_command_line(int argc, char** argv) {
   CLI::App app("Forwards and audits the datagrams between one server and its clients");
   RelayOptions options;
   AuditContext context;
-  std::string key_path;
   std::string events_path;
   app.footer(kCommandHelp);
   app.add_option("--server-ip", options.server_ip, "Address of the server")
@@ -57,19 +55,15 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--port", options.port, "Port of each link")->required();
   app.add_option("--server-port", options.server_port, "Port of the server; default --port");
   app.add_option("--link-ips", options.link_ips, "One address per client")->required()->check(CLI::ValidIPV4);
-  app.add_option("--key-file", key_path, "The key of a crpc-ledger cluster; without it, nothing is audited")
-      ->check(CLI::ExistingFile);
+  app.add_option("--key-log-file", context.key_log_path,
+                 "The CRPC_KEY_LOG_FILE of a crpc-ledger server; without it, nothing is audited");
   app.add_option("--events", events_path, "Output file of requests and responses")->required();
   app.add_option("--slots", context.max_slots, "The clients' slots per session");
   app.add_option("--credits", context.max_credits, "The clients' credits per session");
   app.add_option("--seed", options.seed, "Seed of the late copies");
   CLI11_PARSE(app, argc, argv);
 
-  options.audits_datagrams = !key_path.empty();
-  std::string key_text;
-  std::ifstream(key_path) >> key_text;
-  if (options.audits_datagrams)
-    context.traffic_secret = derive_traffic_secret(boost::algorithm::unhex(key_text));
+  options.audits_datagrams = !context.key_log_path.empty();
   std::ofstream events_file(events_path, std::ios::binary);
   Relay relay(options, context);
   bool is_running = true;

@@ -2,17 +2,15 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "core/client/call.h"
+#include "core/connection/key_exchange.h"
 #include "core/core_context.h"
-#include "core/key_rejection.h"
 #include "core/path/route_selector.h"
 
 namespace crpc::detail {
 
 struct Peer;
-struct Predecessor;
 
 inline constexpr CallError kServerRestarted{Status::kServerRestarted, {"the server restarted"}};
 inline constexpr CallError kServerIsDraining{Status::kServerDraining, {"the server is draining"}};
@@ -32,12 +30,13 @@ void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes,
 /// An authenticated WELCOME of the dialled server.
 struct ReceivedWelcome {
   Welcome welcome;
+  KeyExchangeMessage key_exchange;
   std::string service_name;
   Address source;
   TimePoint arrival_time;
 };
 
-/// One attempt to connect: its nonce, HELLO retransmission and choice of key.
+/// One attempt to connect: its key exchange, HELLO retransmission and choice of key.
 class Handshake {
  public:
   /// A refusal explains timeouts until this many HELLOs have not drawn another, because its server may stop.
@@ -56,31 +55,14 @@ class Handshake {
   void set_route(const Route& route) { route_ = route; }
 
   /// `purpose` is kConnect or kInspect. The next HELLO is due after at least `min_backoff`.
-  void send_hello(HelloPurpose purpose, std::string_view service_name, const Predecessor& predecessor,
-                  Duration min_backoff, TimePoint now);
+  void send_hello(HelloPurpose purpose, std::string_view service_name, Duration min_backoff, TimePoint now);
+  /// Returns the key of the next HELLO.
   KeyId get_key_id() const;
-  /// Makes the next HELLO use the first key of the ring.
-  void restart_key_search() {
-    key_id_ = kInsecureKeyId;
-    is_search_restarted_ = true;
-    rejected_key_count_ = 0;
-    rejections_.clear();
-    authentication_hint_ = nullptr;
-  }
-  /// True if a WELCOME under `key_id` answers a HELLO from before a key change, which preferred another key.
-  bool is_key_outdated(KeyId key_id) const { return is_search_restarted_ && key_id != get_key_id(); }
+  /// Abandons the key exchange, and with it the answers to earlier HELLOs. The next one tries `key_id` if the
+  /// client offers that, and otherwise its first key.
+  void restart_key_exchange(KeyId key_id);
   /// Asks which incarnation listens on the route.
   void ask_incarnation();
-
-  /// The server has accepted `key_id`. The rejections of the keys before it may be from another server, or
-  /// from before a change of its keys, so the key check asks for each of them again.
-  void start_key_check(KeyId key_id);
-  bool has_unchecked_keys() const { return !unchecked_key_ids_.empty(); }
-  /// Sends a HELLO for each of the first unchecked keys. The next round is due once the last of them is
-  /// rejected, or after at least `min_backoff`.
-  void send_key_check(Duration min_backoff, TimePoint now);
-  /// True if `notice` shows that the server accepts an unchecked key.
-  bool accepts_unchecked_key(const Notice& notice) const;
 
   /// True if `answer`, a Welcome or a Notice, repeats the nonce of this attempt and is from the dialled
   /// server.
@@ -88,8 +70,8 @@ class Handshake {
   bool verify_answer(const Answer& answer, const Address& source);
   /// Handles an answer other than WELCOME. Returns an error if the server refuses the connection.
   std::optional<CallError> handle_notice(const Notice& notice);
-  /// Returns the channel that `welcome` establishes, or nothing if its limits are invalid.
-  std::optional<Channel> open_channel(const Welcome& welcome) const;
+  /// Completes the key exchange. Returns the channel, or nothing if the WELCOME is invalid.
+  std::optional<Channel> open_channel(const ReceivedWelcome& received);
 
   /// No HELLO is due while a WELCOME awaits the lookup of its server's name. `failure_message` belongs to the
   /// peer, and explains later timeouts unless it is empty.
@@ -106,6 +88,8 @@ class Handshake {
   }
   bool has_refusal() const { return refusal_error_.has_value(); }
 
+  /// Returns when the first HELLO of the current key exchange left.
+  TimePoint get_exchange_start_time() const { return exchange_start_time_; }
   /// Returns an estimate of the round-trip time, given the arrival of WELCOME.
   Duration estimate_rtt(TimePoint arrival_time) const;
   /// A WELCOME does not tell which HELLO it answers.
@@ -114,12 +98,10 @@ class Handshake {
   CallError explain_timeout(std::uint64_t timeout_us) const;
 
  private:
-  /// The server has answered, so the next HELLO is due now and the backoff starts again.
-  void reset_backoff();
+  /// The server has asked for another HELLO.
+  void schedule_retry();
   void schedule_next_hello(Duration min_backoff, TimePoint now);
-  void handle_key_rejection(const Notice& notice);
-  void advance_key_check(KeyRejection rejection);
-  void advance_key_search(const KeyRejection& rejection);
+  CallError explain_key_rejection() const;
 
   CoreContext& context_;
   Route route_;
@@ -128,24 +110,21 @@ class Handshake {
   std::uint32_t unanswered_count_ = 0;
   /// See Peer::key_id.
   KeyId key_id_;
-  std::size_t rejected_key_count_ = 0;
-  /// Of the current pass of the key search.
-  std::vector<KeyRejection> rejections_;
-  std::vector<KeyId> unchecked_key_ids_;
-  /// The last key of the current round of the key check, and the maximum number of HELLOs in a round.
-  KeyId round_end_key_id_ = kInsecureKeyId;
-  std::uint8_t key_check_window_ = 0;
-  bool is_search_restarted_ = false;
-  bool is_hello_padded_ = false;
+  /// It exists from the first HELLO to the WELCOME, so the ephemeral key does not outlive the handshake.
+  std::unique_ptr<KeyExchange> key_exchange_;
+  KeyExchangeMessage key_exchange_message_{};
+  std::optional<std::uint64_t> retry_token_;
+  std::uint8_t retry_count_ = 0;
   /// These three count down from kRefusalLifetime.
   std::uint8_t refusal_lifetime_ = 0;
   std::uint8_t key_rejection_lifetime_ = 0;
   std::uint8_t other_server_lifetime_ = 0;
-  /// From an unauthenticated notice, so it only explains a timeout and never causes a failure.
-  const char* authentication_hint_ = nullptr;
+  /// Of the latest key rejection. That is unauthenticated, so it only explains a timeout.
+  bool is_server_insecure_ = false;
   std::unique_ptr<ReceivedWelcome> held_welcome_;
   const std::string* lookup_failure_message_ = nullptr;
   std::optional<CallError> refusal_error_;
+  TimePoint exchange_start_time_;
   TimePoint last_hello_time_;
   TimePoint hello_time_;
   Duration silence_duration_{};

@@ -1,0 +1,221 @@
+#include "core/connection/client_handshake.h"
+
+#include <algorithm>
+
+#include "core/client/peer.h"
+
+namespace crpc::detail {
+namespace {
+
+constexpr Duration kFirstHelloInterval = std::chrono::milliseconds(2);
+constexpr std::uint32_t kMaxBackoffExponent = 4;
+constexpr std::uint32_t kMaxEvictionExponent = 7;
+/// Enough for another key and a retry token. Further requests, as from servers that disagree, back off.
+constexpr std::uint8_t kMaxImmediateRetryCount = 4;
+
+/// Adds the offered keys to `parameters`.
+void send_hello_datagram(CoreContext& context, const HandshakeId& id, KeyId key_id, const Route& route,
+                         HelloPurpose purpose, HandshakeParameters parameters) {
+  const Hello hello{.header = {DatagramType::kHello, key_id},
+                    .handshake = id,
+                    .purpose = purpose,
+                    .min_version = kProtocolVersion,
+                    .max_version = kProtocolVersion,
+                    .max_datagram_bytes = get_max_datagram_bytes(context.options.tuning.mtu, route.address),
+                    .max_message_bytes = context.options.limits.max_message_bytes,
+                    .dialled_ip = route.address.ip,
+                    .dialled_port = route.address.port};
+  std::ranges::copy(context.key_ring.get_offered_key_ids(), std::back_inserter(parameters.key_ids));
+  context.send_handshake_message(route.get_local_address(), route.address, hello, parameters);
+}
+
+}  // namespace
+
+void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes, const Peer& peer,
+                       KeyId key_id) {
+  for (const RouteProbe& probe : probes) {
+    send_hello_datagram(context, {peer.id, probe.nonce}, key_id, probe.route, HelloPurpose::kProbeRoute,
+                        {.service_name = peer.verifier.get_service_name()});
+  }
+}
+
+Handshake::Handshake(CoreContext& context, Route route, std::uint64_t connection_id,
+                     std::uint32_t eviction_count, KeyId key_id)
+    : context_(context),
+      route_(std::move(route)),
+      id_{connection_id, draw_random<Nonce>(context.entropy)},
+      min_backoff_exponent_(std::min(eviction_count, kMaxEvictionExponent)),
+      key_id_(key_id) {
+  if (eviction_count == 0) return;
+  // Without a random delay and longer intervals, HELLOs would keep evicting each other's connections.
+  const Duration max_delay = kFirstHelloInterval * (1 << min_backoff_exponent_);
+  hello_time_ = context.clock->get_time() + max_delay * std::to_integer<int>(id_.client_nonce.back()) / 256;
+}
+
+void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, Duration min_backoff,
+                           TimePoint now) {
+  if (!key_exchange_) {
+    exchange_start_time_ = now;
+    key_exchange_ = std::make_unique<KeyExchange>(context_.key_ring, get_key_id(), id_);
+    key_exchange_message_ = key_exchange_->write_message(context_.entropy).value();
+  }
+  send_hello_datagram(
+      context_, id_, get_key_id(), route_, purpose,
+      {.key_exchange = key_exchange_message_, .service_name = service_name, .retry_token = retry_token_});
+  for (std::uint8_t* lifetime : {&refusal_lifetime_, &key_rejection_lifetime_, &other_server_lifetime_}) {
+    if (*lifetime > 0) --*lifetime;
+  }
+  schedule_next_hello(min_backoff, now);
+}
+
+void Handshake::schedule_next_hello(Duration min_backoff, TimePoint now) {
+  const Duration interval = std::max(
+      min_backoff, kFirstHelloInterval * (1 << std::max(min_backoff_exponent_,
+                                                        std::min(unanswered_count_, kMaxBackoffExponent))));
+  const auto jitter = std::to_integer<int>(id_.client_nonce[unanswered_count_++ % id_.client_nonce.size()]);
+  last_hello_time_ = now;
+  hello_time_ = now + interval + interval * jitter / 512;
+  silence_duration_ += hello_time_ - now;
+}
+
+void Handshake::ask_incarnation() {
+  send_hello_datagram(context_, id_, get_key_id(), route_, HelloPurpose::kAskIncarnation, {});
+}
+
+KeyId Handshake::get_key_id() const {
+  const std::span<const KeyId> key_ids = context_.key_ring.get_offered_key_ids();
+  return std::ranges::count(key_ids, key_id_) > 0 ? key_id_ : key_ids.front();
+}
+
+void Handshake::restart_key_exchange(KeyId key_id) {
+  key_id_ = key_id;
+  key_rejection_lifetime_ = 0;
+  key_exchange_.reset();
+  held_welcome_.reset();
+  id_.client_nonce = draw_random<Nonce>(context_.entropy);
+  schedule_retry();
+}
+
+void Handshake::schedule_retry() {
+  if (retry_count_ == kMaxImmediateRetryCount || !has_unanswered_hello()) return;
+  ++retry_count_;
+  hello_time_ = last_hello_time_;
+  silence_duration_ = {};
+  unanswered_count_ = 0;
+}
+
+template <class Answer>
+bool Handshake::verify_answer(const Answer& answer, const Address& source) {
+  if (answer.handshake.client_nonce != id_.client_nonce) return false;
+  if constexpr (std::is_same_v<Answer, Notice>) {
+    if (answer.reason == NoticeReason::kKeyNotAccepted) return true;
+  }
+  const bool is_dialled_server = is_from_dialled_server(answer, source, route_.address);
+  if (!is_dialled_server) other_server_lifetime_ = kRefusalLifetime;
+  return is_dialled_server;
+}
+
+template bool Handshake::verify_answer(const Welcome& answer, const Address& source);
+template bool Handshake::verify_answer(const Notice& answer, const Address& source);
+
+std::optional<CallError> Handshake::handle_notice(const Notice& notice) {
+  switch (notice.reason) {
+    case NoticeReason::kKeyNotAccepted:
+      key_rejection_lifetime_ = kRefusalLifetime;
+      is_server_insecure_ = (notice.value & 1) != 0;
+      return std::nullopt;
+    case NoticeReason::kUseOtherKey:
+      if (notice.header.key_id != get_key_id()) restart_key_exchange(notice.header.key_id);
+      return std::nullopt;
+    case NoticeReason::kRetry:
+      // The HELLOs that were sent before the first token arrived draw further ones.
+      if (!std::exchange(retry_token_, notice.value)) schedule_retry();
+      return std::nullopt;
+    case NoticeReason::kDraining:
+      return kServerIsDraining;
+    case NoticeReason::kConnectionLimit:
+      return CallError{Status::kServerOverloaded,
+                       {"the server refused the connection: max_connections is {limit}", 0, notice.value}};
+    case NoticeReason::kVersionMismatch:
+      return CallError{Status::kIncompatiblePeer,
+                       {"the server needs protocol version {value}, but this endpoint has version {limit}",
+                        notice.value, kProtocolVersion}};
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<Channel> Handshake::open_channel(const ReceivedWelcome& received) {
+  const Welcome& welcome = received.welcome;
+  if (!key_exchange_ || welcome.header.key_id != get_key_id() ||
+      welcome.max_datagram_bytes < kMinDatagramLimit ||
+      welcome.max_datagram_bytes > get_max_datagram_bytes(context_.options.tuning.mtu, route_.address) ||
+      welcome.max_message_bytes > context_.options.limits.max_message_bytes || welcome.max_slots == 0 ||
+      welcome.max_credits < welcome.max_slots || welcome.idle_timeout_ms == 0 ||
+      !key_exchange_->read_message(received.key_exchange)) {
+    return std::nullopt;
+  }
+  Channel channel;
+  channel.key_id = welcome.header.key_id;
+  channel.keys = std::exchange(key_exchange_, nullptr)->derive_keys(Role::kClient);
+  channel.peer_connection_id = welcome.connection_id;
+  channel.address = route_.address;
+  channel.local_address = route_.get_local_address();
+  channel.max_message_bytes = welcome.max_message_bytes;
+  channel.thread_index = welcome.thread_index;
+  channel.initialize_limits(welcome.max_datagram_bytes, context_.protector.get_tag_bytes());
+  return channel;
+}
+
+Duration Handshake::estimate_rtt(TimePoint arrival_time) const {
+  // After a retransmission the sample is ambiguous and may be far too short.
+  const bool is_ambiguous = unanswered_count_ > 1;
+  return std::clamp<Duration>(arrival_time - last_hello_time_,
+                              is_ambiguous ? kFirstHelloInterval : Duration::zero(),
+                              kFirstHelloInterval * (1 << kMaxBackoffExponent));
+}
+
+CallError Handshake::explain_key_rejection() const {
+  const std::size_t key_count = context_.key_ring.get_key_ids().size();
+  const char* format = "the server accepts none of this endpoint's cluster keys";
+  if (context_.key_ring.has_key(kInsecureKeyId)) {
+    format = "the server requires a cluster key, but this endpoint is insecure";
+  } else if (is_server_insecure_) {
+    format = "the server is insecure, but this endpoint requires a cluster key";
+  } else if (key_count > kMaxOfferedKeys) {
+    format =
+        "the server accepts none of the first {limit} of this endpoint's {value} cluster keys, and a "
+        "handshake "
+        "offers no more; list the server's key among them, or use one Client per service";
+  }
+  return {Status::kAuthenticationFailed, {format, key_count, kMaxOfferedKeys}};
+}
+
+CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
+  if (held_welcome_) {
+    if (!lookup_failure_message_->empty()) return {Status::kTimeout, {}, lookup_failure_message_};
+    return {Status::kTimeout,
+            {"a new server answered, but the lookup that verifies its address did not end within the timeout "
+             "of {value} us; check the resolver",
+             timeout_us}};
+  }
+  if (refusal_error_ && refusal_lifetime_ > 0) return *refusal_error_;
+  if (!context_.source_ports.can_receive_answers(route_)) {
+    return {
+        Status::kTimeout,
+        {"this thread could not open a socket for its outgoing calls within the timeout of {value} us; check "
+         "the descriptor limit (RLIMIT_NOFILE) and the free ports of this process",
+         timeout_us}};
+  }
+  if (key_rejection_lifetime_ > 0) return explain_key_rejection();
+  if (other_server_lifetime_ > 0) {
+    return {Status::kTimeout,
+            {"the server did not complete the handshake within the timeout of {value} us; a server that does "
+             "not listen on the dialled address answered from another address, so check routing and NAT",
+             timeout_us}};
+  }
+  const auto cause = context_.path_errors.find_cause(route_.address, context_.clock->get_time());
+  return {Status::kTimeout, {describe_silence(cause, true), timeout_us}};
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,252 @@
+#include "core/connection/handshake_responder.h"
+
+#include <algorithm>
+
+#include "core/connection/key_exchange.h"
+#include "crypto/key_log.h"
+
+namespace crpc::detail {
+namespace {
+
+/// Shorter than the memory of an attempt, so that the replay of a HELLO with a token starts no key exchange.
+constexpr std::chrono::milliseconds kRetryTokenLifetime{4000};
+static_assert(kRetryTokenLifetime < ConnectionTable::kUnconfirmedTimeout);
+constexpr std::size_t kMaxAttemptExpiriesPerPoll = 32;
+
+bool is_connection_request(const Hello& hello) {
+  return hello.purpose == HelloPurpose::kConnect || hello.purpose == HelloPurpose::kInspect;
+}
+
+}  // namespace
+
+void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& batch, TimePoint now) {
+  Statistics& statistics = context_.statistics;
+  if (datagram.size() < sizeof(Hello) + kControlTagBytes) {
+    ++statistics.datagrams_malformed;
+    return;
+  }
+  ReceivedHello received{*read_layout<Hello>(datagram), batch.source, batch.destination};
+  Hello& hello = received.hello;
+  const KeyId key_id = hello.header.key_id;
+  const bool is_authentic = context_.key_ring.has_key(key_id);
+  if (is_authentic && context_.open_control<Hello>(datagram) == nullptr) return;
+  if (!is_authentic) ++statistics.datagrams_unauthenticated;
+  if (hello.min_version > kProtocolVersion || hello.max_version < kProtocolVersion) {
+    return is_authentic ? send_notice(received, NoticeReason::kVersionMismatch, kProtocolVersion, false)
+                        : send_key_rejection(received);
+  }
+  const std::optional<HandshakeParameters> parameters = read_handshake_parameters<Hello>(datagram);
+  if (!parameters || datagram.size() < compute_welcome_bytes(parameters->service_name.size()) ||
+      hello.purpose > HelloPurpose::kInspect || hello.max_datagram_bytes < kMinDatagramLimit ||
+      is_connection_request(hello) != parameters->key_exchange.has_value()) {
+    if (is_authentic) ++statistics.datagrams_malformed;
+    return;
+  }
+  const auto common_key =
+      std::ranges::find_if(parameters->key_ids, [&](KeyId id) { return context_.key_ring.has_key(id); });
+  if (common_key == parameters->key_ids.end()) return send_key_rejection(received);
+
+  // Anyone can send a HELLO under an unknown key, so its answer confirms the service name but does not reveal
+  // it.
+  hello.header.key_id = *common_key;
+  const bool states_service_name =
+      is_authentic || parameters->service_name == context_.options.service_name.get_text();
+  if (hello.purpose == HelloPurpose::kAskIncarnation) {
+    send_notice(received, NoticeReason::kIncarnation, connections_.get_incarnation(), false);
+  } else if (hello.purpose == HelloPurpose::kProbeRoute) {
+    const bool is_full = group_ != nullptr ? group_->is_full() : connections_.is_full();
+    send_notice(received, NoticeReason::kRouteAlive,
+                (connections_.is_draining() ? Notice::kDrainingFlag : 0) | (is_full ? Notice::kFullFlag : 0),
+                states_service_name);
+  } else if (*common_key != key_id) {
+    send_notice(received, NoticeReason::kUseOtherKey, 0, false);
+  } else if (parameters->service_name.empty() &&
+             datagram.size() < compute_welcome_bytes(context_.options.service_name.get_text().size())) {
+    send_notice(received, NoticeReason::kRetry, make_retry_token(now));
+  } else {
+    handle_connection_request(received, *parameters, now);
+  }
+}
+
+void HandshakeResponder::handle_connection_request(ReceivedHello received,
+                                                   const HandshakeParameters& parameters, TimePoint now) {
+  if (!parameters.service_name.empty() &&
+      parameters.service_name != context_.options.service_name.get_text()) {
+    count_wrong_service_handshake(received.hello.handshake.client_nonce);
+    return send_notice(received, NoticeReason::kWrongService);
+  }
+  received.key_exchange = *parameters.key_exchange;
+  received.is_fresh = parameters.retry_token && make_retry_token(now) - *parameters.retry_token <=
+                                                    static_cast<std::uint64_t>(kRetryTokenLifetime.count());
+  const std::size_t index = group_ != nullptr ? group_->assign_socket(received.hello, now) : socket_index_;
+  index == socket_index_ ? admit_hello(received, now) : group_->get_inbox(index).add_hello(received, now);
+}
+
+void HandshakeResponder::count_wrong_service_handshake(const Nonce& client_nonce) {
+  if (std::ranges::find(wrong_service_nonces_, client_nonce) != wrong_service_nonces_.end()) return;
+  std::shift_right(wrong_service_nonces_.begin(), wrong_service_nonces_.end(), 1);
+  wrong_service_nonces_.front() = client_nonce;
+  ++context_.statistics.wrong_service_handshakes;
+}
+
+std::uint64_t HandshakeResponder::make_retry_token(TimePoint now) const {
+  return connections_.get_incarnation() +
+         static_cast<std::uint64_t>(now.time_since_epoch() / std::chrono::milliseconds(1));
+}
+
+bool HandshakeResponder::check_capacity(const ReceivedHello& received, TimePoint now) {
+  if (connections_.is_draining() && received.hello.purpose != HelloPurpose::kInspect) {
+    send_notice(received, NoticeReason::kDraining);
+    return false;
+  }
+  if (!connections_.is_full()) return true;
+  // Another connection may have taken the last entry since the assignment.
+  const std::size_t index = group_ != nullptr ? group_->assign_socket(received.hello, now) : socket_index_;
+  if (index != socket_index_ && !group_->get_load(index).is_full) {
+    group_->get_inbox(index).add_hello(received, now);
+  } else {
+    send_notice(received, NoticeReason::kConnectionLimit, context_.options.limits.max_connections);
+  }
+  return false;
+}
+
+void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint now) {
+  // The sockets change their keys one after another.
+  if (!context_.key_ring.has_key(received.hello.header.key_id)) return;
+  const AttemptId id = get_attempt_id(received.hello);
+  const auto attempt = attempts_.find(id);
+  const bool is_known = attempt != attempts_.end();
+  const ServerConnection* const connection =
+      is_known ? connections_.find_connection(attempt->second.connection_id) : nullptr;
+  if (is_known &&
+      (attempt->second.connection_id == 0 || (connection != nullptr && connection->is_confirmed)))
+    return;
+  if (!check_capacity(received, now)) return;
+  if (connection != nullptr) return send_welcome(received, *connection, attempt->second.answer);
+  if (!received.is_fresh &&
+      (queue_.size() >= connections_.count_free_entries() ||
+       queue_.size() + connections_.get_unconfirmed_count() >= kMaxHandshakesWithoutToken))
+    return send_notice(received, NoticeReason::kRetry, make_retry_token(now));
+  if (queue_.size() >= connections_.get_max_unconfirmed_count()) {
+    ++context_.statistics.datagrams_stale;
+    return;
+  }
+  if (queue_.empty()) wait_start_time_ = now;
+  queue_.push_back(received);
+  attempts_[id] = {};
+}
+
+// The queue gets half as much time as it has waited, and so a third of a saturated thread.
+void HandshakeResponder::answer_queued_hellos() {
+  TimePoint now = context_.clock->get_time();
+  const TimePoint end_time = now + (now - wait_start_time_) / 2;
+  do {
+    const ReceivedHello received = queue_.front();
+    queue_.pop_front();
+    const AttemptId id = get_attempt_id(received.hello);
+    attempts_.erase(id);
+    if (const std::optional<Attempt> attempt = accept_connection(received, now)) {
+      attempt_order_.emplace_back(id, now + ConnectionTable::kUnconfirmedTimeout);
+      attempts_.emplace(id, *attempt);
+      expire_attempts(now);
+    }
+    now = context_.clock->get_time();
+  } while (!queue_.empty() && now <= end_time);
+  wait_start_time_ = now;
+}
+
+void HandshakeResponder::expire_attempts(TimePoint receive_horizon) {
+  for (std::size_t count = 0; count < kMaxAttemptExpiriesPerPoll && !attempt_order_.empty(); ++count) {
+    const auto& [id, expiry_time] = attempt_order_.front();
+    if (expiry_time > receive_horizon && attempt_order_.size() <= connections_.get_max_unconfirmed_count())
+      return;
+    attempts_.erase(id);
+    attempt_order_.pop_front();
+  }
+}
+
+std::optional<HandshakeResponder::Attempt> HandshakeResponder::accept_connection(
+    const ReceivedHello& received, TimePoint now) {
+  const Hello& hello = received.hello;
+  if (!context_.key_ring.has_key(hello.header.key_id) || !check_capacity(received, now)) return std::nullopt;
+  KeyExchange exchange(context_.key_ring, hello.header.key_id, hello.handshake);
+  const std::optional<KeyExchangeMessage> answer =
+      exchange.read_message(received.key_exchange) ? exchange.write_message(context_.entropy) : std::nullopt;
+  if (!answer) {
+    ++context_.statistics.datagrams_unauthenticated;
+    return std::nullopt;
+  }
+
+  Channel channel;
+  channel.address = received.source;
+  channel.local_address = received.destination;
+  channel.peer_connection_id = hello.handshake.client_connection_id;
+  channel.key_id = hello.header.key_id;
+  channel.max_message_bytes = static_cast<std::uint32_t>(
+      std::min<std::size_t>(hello.max_message_bytes, context_.options.limits.max_message_bytes));
+  channel.thread_index = static_cast<std::uint8_t>(socket_index_);
+  channel.initialize_limits(
+      std::min<std::uint16_t>(hello.max_datagram_bytes,
+                              get_max_datagram_bytes(context_.options.tuning.mtu, received.source)),
+      context_.protector.get_tag_bytes());
+  ServerConnection& connection = connections_.add_connection(channel, now);
+  connection.channel.keys = exchange.derive_keys(Role::kServer);
+  log_connection_keys(connection.id, connection.channel.keys, context_.options);
+  send_welcome(received, connection, *answer);
+  return Attempt{connection.id, *answer};
+}
+
+bool HandshakeResponder::owns_dialled_address(const ReceivedHello& received) const {
+  const Address dialled{.ip = received.hello.dialled_ip};
+  // A datagram to a wildcard address never leaves the client's host.
+  return received.hello.dialled_port == context_.listen_address.port &&
+         (dialled.ip == context_.listen_address.ip || dialled.ip == received.destination.ip ||
+          is_wildcard_address(dialled));
+}
+
+void HandshakeResponder::send_welcome(const ReceivedHello& received, const ServerConnection& connection,
+                                      const KeyExchangeMessage& key_exchange) {
+  const EndpointOptions& options = context_.options;
+  const Channel& channel = connection.channel;
+  const Welcome welcome{.header = {DatagramType::kWelcome, received.hello.header.key_id},
+                        .handshake = received.hello.handshake,
+                        .connection_id = connection.id,
+                        .incarnation = connections_.get_incarnation(),
+                        .thread_index = channel.thread_index,
+                        .thread_count = group_ != nullptr ? group_->get_thread_count() : 1,
+                        .max_datagram_bytes = channel.max_datagram_bytes,
+                        .max_message_bytes = channel.max_message_bytes,
+                        .max_slots = options.limits.max_slots_per_session,
+                        .max_credits = options.limits.max_credits_per_session,
+                        .idle_timeout_ms = static_cast<std::uint64_t>(options.tuning.idle_timeout /
+                                                                      std::chrono::milliseconds(1)),
+                        .owns_address = owns_dialled_address(received)};
+  context_.send_handshake_message(
+      received.destination, received.source, welcome,
+      {.key_exchange = key_exchange, .service_name = context_.options.service_name.get_text()});
+}
+
+void HandshakeResponder::send_key_rejection(const ReceivedHello& received) {
+  const std::uint64_t value = (std::uint64_t{KeyId{received.hello.header.key_id}} << 32) |
+                              (context_.key_ring.has_key(kInsecureKeyId) ? 1 : 0);
+  const Notice notice{{DatagramType::kNotice, kInsecureKeyId},
+                      received.hello.handshake,
+                      NoticeReason::kKeyNotAccepted,
+                      value};
+  context_.send_handshake_message(received.destination, received.source, notice, {});
+}
+
+void HandshakeResponder::send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value,
+                                     bool states_service_name) {
+  const Notice notice{{DatagramType::kNotice, received.hello.header.key_id},
+                      received.hello.handshake,
+                      reason,
+                      value,
+                      connections_.get_incarnation(),
+                      owns_dialled_address(received)};
+  HandshakeParameters parameters;
+  if (states_service_name) parameters.service_name = context_.options.service_name.get_text();
+  context_.send_handshake_message(received.destination, received.source, notice, parameters);
+}
+
+}  // namespace crpc::detail

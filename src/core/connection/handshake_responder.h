@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/server/connection_table.h"
+
+namespace crpc::detail {
+
+/// Answers the HELLOs of one server socket.
+///
+/// A key exchange takes as long as thousands of small calls, and anyone can replay a HELLO, so three rules
+/// bound its cost (journal/handshake.md). A repeated HELLO gets the first WELCOME again. Beyond a few
+/// unconfirmed connections, a HELLO needs a recent retry token. And key exchanges wait in a queue, which
+/// takes a limited part of a busy thread's time.
+class HandshakeResponder {
+ public:
+  /// The number of key exchanges that replayed HELLOs can cause per ConnectionTable::kUnconfirmedTimeout.
+  static constexpr std::size_t kMaxHandshakesWithoutToken = 256;
+
+  /// Without `group` the endpoint is a server by itself.
+  HandshakeResponder(CoreContext& context, ConnectionTable& connections, ServerGroup* group,
+                     std::size_t socket_index)
+      : context_(context), connections_(connections), group_(group), socket_index_(socket_index) {}
+
+  void handle_hello(ByteView datagram, const ReceivedBatch& batch, TimePoint now);
+  /// Handles an authentic HELLO that asks for a connection and is assigned to this socket.
+  void admit_hello(const ReceivedHello& received, TimePoint now);
+
+  bool has_queued_hellos() const { return !queue_.empty(); }
+  /// Call it in every poll. Returns whether a HELLO was waiting.
+  bool run_key_exchanges(TimePoint receive_horizon) {
+    if (!attempt_order_.empty()) [[unlikely]]
+      expire_attempts(receive_horizon);
+    if (queue_.empty()) return false;
+    answer_queued_hellos();
+    return true;
+  }
+
+ private:
+  /// The client's nonce and key.
+  using AttemptId = std::pair<Nonce, KeyId>;
+  struct Attempt {
+    /// Zero while the HELLO is in `queue_`.
+    std::uint64_t connection_id = 0;
+    KeyExchangeMessage answer{};
+  };
+
+  static AttemptId get_attempt_id(const Hello& hello) {
+    return {hello.handshake.client_nonce, hello.header.key_id};
+  }
+  /// `received` has a key of the ring, which is the first that its client offers.
+  void handle_connection_request(ReceivedHello received, const HandshakeParameters& parameters,
+                                 TimePoint now);
+  /// Returns false, and answers or forwards `received`, if this socket cannot take its connection.
+  bool check_capacity(const ReceivedHello& received, TimePoint now);
+  void answer_queued_hellos();
+  /// Returns nothing if the HELLO gets no connection.
+  std::optional<Attempt> accept_connection(const ReceivedHello& received, TimePoint now);
+  void expire_attempts(TimePoint receive_horizon);
+  /// A token is no secret. The HELLO's tag covers it, so only the holder of a key can use it.
+  std::uint64_t make_retry_token(TimePoint now) const;
+  /// Ignores a retransmitted HELLO, whose nonce is in `wrong_service_nonces_`.
+  void count_wrong_service_handshake(const Nonce& client_nonce);
+
+  bool owns_dialled_address(const ReceivedHello& received) const;
+  void send_welcome(const ReceivedHello& received, const ServerConnection& connection,
+                    const KeyExchangeMessage& key_exchange);
+  void send_key_rejection(const ReceivedHello& received);
+  void send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value = 0,
+                   bool states_service_name = true);
+
+  CoreContext& context_;
+  ConnectionTable& connections_;
+  ServerGroup* group_;
+  std::size_t socket_index_;
+  std::deque<ReceivedHello> queue_;
+  /// Since when the first HELLO of `queue_` has waited for the thread's other work.
+  TimePoint wait_start_time_;
+  std::map<AttemptId, Attempt> attempts_;
+  /// The answered attempts with their expiry times, oldest first.
+  std::deque<std::pair<AttemptId, TimePoint>> attempt_order_;
+  /// Those of the latest handshakes that expected another service name, newest first.
+  std::array<Nonce, 8> wrong_service_nonces_{};
+};
+
+}  // namespace crpc::detail

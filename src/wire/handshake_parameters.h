@@ -1,0 +1,59 @@
+#pragma once
+
+// The type-length-value parameters between the fixed fields of a HELLO, WELCOME or NOTICE and its tag. A
+// receiver ignores the types that it does not know, which is how a later release negotiates a feature.
+
+#include <boost/container/static_vector.hpp>
+#include <optional>
+
+#include "wire/datagram.h"
+
+namespace crpc::detail {
+
+enum class ParameterType : std::uint8_t {
+  kPadding = 0,  ///< Has no length, and ends the parameters.
+  kKeyExchange = 1,
+  kKeyIds = 2,
+  kServiceName = 3,
+  kRetryToken = 4,
+};
+
+/// A Noise message without payload: an ephemeral public key and a tag.
+using KeyExchangeMessage = std::array<std::byte, 48>;
+
+struct HandshakeParameters {
+  /// Of a HELLO: the keys that the client offers, in its order of preference.
+  boost::container::static_vector<std::uint32_t, kMaxOfferedKeys> key_ids{};
+  /// Of a HELLO that asks for a connection, and of a WELCOME.
+  std::optional<KeyExchangeMessage> key_exchange{};
+  /// The name that the client expects, or the name of the server. Empty for none.
+  std::string_view service_name{};
+  /// Of a HELLO: the value of a NOTICE with kRetry.
+  std::optional<std::uint64_t> retry_token{};
+
+  bool operator==(const HandshakeParameters&) const = default;
+};
+
+/// A control datagram without its tag.
+using ControlMessage = boost::container::static_vector<std::byte, 224>;
+
+/// Returns the size of a WELCOME with a service name of `name_bytes`. No NOTICE is larger than any WELCOME.
+std::size_t compute_welcome_bytes(std::size_t name_bytes);
+
+/// Returns `body`, which is a Hello, Welcome or Notice, followed by `parameters`. No answer is larger than
+/// its HELLO, so that is padded for a WELCOME with the expected name or, with a retry token, for any name.
+/// Padding every HELLO that much would overflow a shallow queue when hundreds of clients connect at once.
+ControlMessage encode_handshake_message(ByteView body, const HandshakeParameters& parameters);
+
+/// Returns nothing if a parameter is truncated, or if a known one is repeated or has an invalid value. The
+/// service name refers to `bytes`.
+std::optional<HandshakeParameters> decode_handshake_parameters(ByteView bytes);
+
+/// Returns the parameters of `datagram`, which holds at least a `Body` and a tag.
+template <class Body>
+std::optional<HandshakeParameters> read_handshake_parameters(ByteView datagram) {
+  return decode_handshake_parameters(
+      datagram.first(datagram.size() - kControlTagBytes).subspan(sizeof(Body)));
+}
+
+}  // namespace crpc::detail
