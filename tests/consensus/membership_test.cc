@@ -62,7 +62,7 @@ TEST_F(MembershipTest, OneMemberLeavesAtATime) {
   const auto can_leave = [&](std::size_t node_index) { return get_consensus(node_index).can_leave(); };
   EXPECT_LT(run_load(milliseconds(300)), milliseconds(10));
   ASSERT_EQ(std::ranges::count_if(leavers, can_leave), 1);
-  std::ranges::partition(leavers, can_leave);
+  if (can_leave(leavers[1])) std::swap(leavers[0], leavers[1]);
   shard->kill_process(leavers[0]);
   run_for(seconds(1));
   EXPECT_FALSE(can_leave(leavers[1]));

@@ -75,6 +75,26 @@ TEST_F(SnapshotTest, PrimarySuppliesTheSnapshotIfTheBackupCannotReachTheRecipien
   EXPECT_GT(get_status(kA).counters.snapshot_bytes_sent, 0);
 }
 
+TEST_F(SnapshotTest, StateThatNeedsLongerThanTheTimeoutIsStillCopied) {
+  options.snapshot = {.chunk_count = 1, .chunk_time = milliseconds(800)};
+  start_shard();
+  restart_process(kC);
+  expect_convergence();
+  EXPECT_GT(get_status(kA).counters.copies_abandoned, 0);
+}
+
+TEST_F(SnapshotTest, BlockedCopyDelaysNoCall) {
+  options.consensus.max_log_bytes = 128 << 10;
+  start_shard();
+  shard->block_link(kB, kC, kSnapshotLane, 1);
+  restart_process(kC);
+  for (int step = 0; step < 20; ++step) {
+    EXPECT_LT(run_load(milliseconds(100), milliseconds(1), kPayloadBytes), milliseconds(3));
+    EXPECT_LT(get_status(kA).retained_log_bytes, 2 * options.consensus.max_log_bytes + 16 * 1024);
+  }
+  EXPECT_GT(get_status(kA).counters.copies_abandoned, 2);
+}
+
 TEST_F(SnapshotTest, CheckpointsBoundEveryDirectoryWithoutPausingThePrimary) {
   options.has_disks = true;
   options.consensus.checkpoint_log_bytes = 64 << 10;

@@ -91,11 +91,39 @@ TEST_F(TakeoverTest, SlowDisksDoNotPreventATakeover) {
   EXPECT_EQ(shard->get_stored_record().value().epoch, 2);
 }
 
+TEST_F(TakeoverTest, PrimaryWhoseEntriesAreLostHandsOver) {
+  start_shard();
+  // Its heartbeats pass, as on a path that drops large datagrams.
+  shard->set_request_filter([&](const Buffer& request) {
+    const agreement::Message message = agreement::decode_message(request).value();
+    if (std::holds_alternative<agreement::FetchRequest>(message.body)) return false;
+    return message.header.sender.address != get_node_address(kA) ||
+           !std::holds_alternative<agreement::AppendRequest>(message.body);
+  });
+  // The successor hears first from the old primary, whose log is the best, and cannot fetch it.
+  shard->set_event_observer([&](ShardEvent event, std::size_t node_index) {
+    if (event == ShardEvent::kCandidacy)
+      shard->get_process(node_index == kB ? kC : kB)->pause_for(milliseconds(5));
+  });
+  EXPECT_LT(run_load(seconds(3), milliseconds(5)), milliseconds(2200));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 2);
+  expect_convergence();
+}
+
+TEST_F(TakeoverTest, PrimaryWhoseDiskHangsHandsOver) {
+  options.has_disks = true;
+  options.consensus.max_log_bytes = 64 << 10;
+  start_shard();
+  shard->get_disk(kA).set_options({.min_delay = seconds(60), .max_delay = seconds(60)});
+  EXPECT_LT(run_load(seconds(1)), milliseconds(10));
+  EXPECT_NE(shard->find_primary(), kA);
+}
+
 TEST_F(TakeoverTest, StoreOutageStopsOnlyTakeovers) {
   start_shard();
   shard->get_store().set_available(false);
   EXPECT_LT(run_load(seconds(2), milliseconds(2)), milliseconds(5));
-  EXPECT_THAT(get_consensus(kA).request_handover({}), HasSubstr("needs the store"));
+  EXPECT_NE(get_status(kA).store_error, "");
 
   shard->block_node(kA, 1);
   run_for(milliseconds(200));

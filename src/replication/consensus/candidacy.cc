@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace crpc::replication::detail::agreement {
+namespace {
+
+constexpr int kMaxFetchTimeouts = 2;
+
+}  // namespace
 
 Candidacy::Candidacy(ProcessState& process, const ShardRecord& record)
     : process_(process), record_(record), quorum_time_(process.now) {
@@ -27,8 +32,11 @@ void Candidacy::handle_tick() {
   if (is_takeover_quorum(record_, list_responders(timeout / 2))) quorum_time_ = process_.now;
   send_seals();
   if (phase_ != Phase::kFetching) return;
-  if (!contains_member(list_responders(2 * timeout), fetch_.source.id)) {
-    phase_ = Phase::kAbandoned;
+  if (process_.now - fetch_.progress_time >= kMaxFetchTimeouts * timeout) {
+    // The others may be a quorum without it. If they are not, its next response starts the fetch again.
+    std::erase_if(seals_, [&](const Seal& seal) { return seal.process.id == fetch_.source.id; });
+    phase_ = Phase::kSealing;
+    choose_log();
   } else if (process_.now - fetch_.send_time >= timeout) {
     request_entries();
   }
@@ -63,6 +71,7 @@ void Candidacy::handle_fetch(const Member& sender, const FetchResponse& response
     return;
   }
   fetch_.common_index += batch.entries.size();
+  fetch_.progress_time = process_.now;
   if (fetch_.common_index >= fetch_.last_position.index) {
     phase_ = Phase::kAdopted;
   } else {
@@ -77,6 +86,7 @@ void Candidacy::choose_log() {
   for (const Seal& seal : seals_) {
     if (!seal.response.is_epoch_durable) continue;
     sealed.push_back(seal.process);
+    if (seal.process.id == process_.self.id) continue;  // An earlier fetch may have changed its log.
     const LogPosition position = seal.response.log.get_last_position();
     if (position > best_position) {
       best = &seal;
@@ -88,7 +98,7 @@ void Candidacy::choose_log() {
     phase_ = Phase::kAdopted;
   } else if (const std::optional<LogIndex> index = process_.log.find_fetch_index(best->response.log)) {
     phase_ = Phase::kFetching;
-    fetch_ = {best->process, best_position, *index, {}};
+    fetch_ = {best->process, best_position, *index, {}, process_.now};
     request_entries();
   } else {
     phase_ = Phase::kAbandoned;  // It would need a snapshot. The holder of the best log takes over instead.

@@ -40,6 +40,7 @@ class Candidacy {
     /// The two logs are equal up to here.
     LogIndex common_index = 0;
     RunTime send_time{};
+    RunTime progress_time{};
   };
 
   void choose_log();

@@ -227,11 +227,11 @@ class Consensus::Implementation {
     return true;
   }
 
-  void answer_request(const ReceivedRequest& request, AppendRequest append) {
+  void answer_request(const ReceivedRequest& request, const AppendRequest& append) {
     if (!follow_primary(request)) return;
     // The primary lets the log grow with a snapshot's size while its source applies nothing.
-    log_receiver_.handle_append(std::move(append),
-                                process_.options.max_log_bytes + snapshot_sender_.get_snapshot_bytes());
+    log_receiver_.handle_append(append,
+                                2 * process_.options.max_log_bytes + snapshot_sender_.get_snapshot_bytes());
     respond_when_durable(request, false);
   }
   void answer_request(const ReceivedRequest& request, const HeartbeatRequest& heartbeat) {
@@ -470,8 +470,7 @@ BarrierId Consensus::get_confirmed_barrier() const { return implementation_->pro
 
 std::string Consensus::request_handover(const std::optional<Address>& target) {
   if (!implementation_->primary_) return "this replica is not the primary";
-  if (const std::string& error = implementation_->records_.get_error(); !error.empty())
-    return "a handover needs the store: " + error;
+  if (implementation_->records_.is_store_outdated()) return implementation_->records_.get_error();
   return implementation_->primary_->get_departures().request_handover(target);
 }
 

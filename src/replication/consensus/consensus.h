@@ -25,7 +25,7 @@ struct ConsensusOptions {
   /// can_append is false while this many bytes wait for their commit.
   std::uint64_t max_uncommitted_bytes = std::uint64_t{64} << 20;
   /// The log in memory. A backup that lags further needs a snapshot. During a copy, the log may also grow by
-  /// half of the copied bytes.
+  /// half of the copied bytes, and by this much again while the copy stalls.
   std::uint64_t max_log_bytes = std::uint64_t{512} << 20;
   /// A checkpoint is due when the log on disk exceeds both this and the last checkpoint's size.
   std::uint64_t checkpoint_log_bytes = std::uint64_t{256} << 20;

@@ -11,14 +11,12 @@ constexpr int kBackupSourceTimeouts = 4;
 constexpr int kMaxBlockedCopies = 2;
 /// A copy outlasts a silence of this many election timeouts.
 constexpr int kMaxSilentTimeouts = 10;
+constexpr int kMaxTimeoutExponent = 6;
 
 }  // namespace
 
 bool CopyScheduler::can_append() const {
-  if (!job_) return true;
-
-  const std::uint64_t growth = process_.log.get_offset(process_.log.get_last_index()) - job_->start_offset;
-  return growth <= process_.options.max_log_bytes + (job_->snapshot_bytes + job_->entry_bytes) / 2;
+  return !job_ || is_job_stalled() || count_excess_bytes() <= job_->stall_bytes;
 }
 
 std::optional<CopyStatus> CopyScheduler::get_status() const {
@@ -45,6 +43,13 @@ const PeerReplicator* CopyScheduler::find_backup_source(MemberId excluded_id) co
   return source;
 }
 
+std::uint64_t CopyScheduler::count_excess_bytes() const {
+  const std::uint64_t growth = process_.log.get_offset(process_.log.get_last_index()) - job_->start_offset;
+  const std::uint64_t allowance =
+      process_.options.max_log_bytes + (job_->snapshot_bytes + job_->entry_bytes) / 2;
+  return growth - std::min(growth, allowance);
+}
+
 void CopyScheduler::supervise_job(const BackupReport& own_report) {
   Job& job = *job_;
   const auto is_alive = [&](MemberId id) {
@@ -56,6 +61,9 @@ void CopyScheduler::supervise_job(const BackupReport& own_report) {
   if (!is_alive(job.order.recipient.id)) return end_job(true);
   const PeerReplicator* recipient = peers_.find_by_id(job.order.recipient.id);
   const BackupReport& report = recipient != nullptr ? recipient->get_report() : own_report;
+  // Calls do not wait for a copy that has stalled. The log grows instead, up to a second limit.
+  if (is_job_stalled()) job.stall_bytes = std::max(job.stall_bytes, count_excess_bytes());
+  if (job.stall_bytes > process_.options.max_log_bytes) return end_job(true);
   const std::uint64_t previous_bytes = job.snapshot_bytes + job.entry_bytes;
   if (report.copy_id == job.order.id) job.snapshot_bytes = report.copied_bytes;
   if (report.copy_id == job.order.id && report.is_copy_finished) {
@@ -69,7 +77,11 @@ void CopyScheduler::supervise_job(const BackupReport& own_report) {
     if (has_better_source || !is_alive(job.order.source_id)) return end_job(true);
   }
   if (job.snapshot_bytes + job.entry_bytes > previous_bytes) job.progress_time = process_.now;
-  if (process_.now - job.progress_time < process_.options.copy_timeout) return;
+  // The application may need longer than the timeout before its first chunk, or after the last.
+  if (process_.now - job.progress_time <
+      process_.options.copy_timeout * (1 << std::min(timeout_count_, kMaxTimeoutExponent)))
+    return;
+  ++timeout_count_;
   if (!job.order.is_checkpoint) blocked_copy_count_ = job.snapshot_bytes == 0 ? blocked_copy_count_ + 1 : 0;
   end_job(true);
 }
@@ -79,7 +91,11 @@ void CopyScheduler::choose_job(const BackupReport& own_report) {
   for (const MemberId skipped_id : {abandoned_recipient_id_, MemberId{0}}) {
     for (const PeerReplicator& peer : peers_) {
       if (peer.get_process().id == skipped_id || !peer.is_responding() || !peer.needs_snapshot()) continue;
-      if (peer.get_report().leave_state == LeaveState::kPermitted) continue;
+      // A disk that does not finish its entries would not finish a snapshot either.
+      const BackupReport& report = peer.get_report();
+      if (report.leave_state == LeaveState::kPermitted ||
+          (!peer.can_receive_entries() && report.match_index < report.received_index))
+        continue;
       return start_state_copy(peer.get_process());
     }
     const PeerReplicator* source = find_backup_source(0);
@@ -119,8 +135,9 @@ void CopyScheduler::end_job(bool is_abandoned) {
   abandoned_recipient_id_ = is_abandoned ? job_->order.recipient.id : 0;
   if (is_abandoned) {
     ++process_.counters.copies_abandoned;
-  } else if (!job_->order.is_checkpoint) {
-    blocked_copy_count_ = 0;
+  } else {
+    timeout_count_ = 0;
+    if (!job_->order.is_checkpoint) blocked_copy_count_ = 0;
   }
   job_.reset();
   publish_order({});

@@ -35,11 +35,18 @@ class CopyScheduler {
     std::uint64_t snapshot_bytes = 0;
     /// Of the entries that the recipient has stored after the snapshot.
     std::uint64_t entry_bytes = 0;
+    /// What was appended beyond the allowance while the copy was stalled.
+    std::uint64_t stall_bytes = 0;
     RunTime progress_time{};
   };
 
   /// Returns the current backup with the fewest unapplied entries, other than `excluded_id`, or null.
   const PeerReplicator* find_backup_source(MemberId excluded_id) const;
+  bool is_job_stalled() const {
+    return process_.now - job_->progress_time >= process_.options.election_timeout;
+  }
+  /// Returns by how much the log has outgrown the copy.
+  std::uint64_t count_excess_bytes() const;
   void supervise_job(const BackupReport& own_report);
   void choose_job(const BackupReport& own_report);
   void start_state_copy(const Member& recipient);
@@ -54,6 +61,8 @@ class CopyScheduler {
   RunTime backup_source_time_;
   /// Consecutive copies of which no byte has arrived, although both sides respond to the primary.
   int blocked_copy_count_ = 0;
+  /// Each consecutive timeout doubles the next.
+  int timeout_count_ = 0;
   MemberId abandoned_recipient_id_ = 0;
 };
 

@@ -39,8 +39,9 @@ void Departures::handle_tick() {
     successor_id_ = 0;
   const bool is_removed = !membership_.is_member(process_.self.id) &&
                           std::ranges::count(membership_.get_record().addresses, process_.self.address) == 0;
-  if (successor_id_ == 0 && (is_removed || process_.leave_state != LeaveState::kStaying))
-    request_handover({});
+  const bool should_hand_over =
+      detect_slowness() || is_removed || process_.leave_state != LeaveState::kStaying;
+  if (should_hand_over && successor_id_ == 0) request_handover({});
   if (!membership_.is_member(leaver_id_)) choose_leaver();
 }
 
@@ -53,6 +54,27 @@ const char* Departures::find_handover_obstacle(const PeerReplicator& peer) const
     return "is being replaced";
   if (!peer.is_current() || report.unapplied_bytes > process_.get_max_lag_bytes()) return "has not caught up";
   return nullptr;
+}
+
+bool Departures::detect_slowness() {
+  constexpr int kMaxSlowTimeouts = 40;
+  const ReplicatedLog& log = process_.log;
+  const Duration timeout = process_.options.election_timeout;
+  const LogIndex received_index = membership_.get_quorum_value(
+      log.get_last_index(), [](const PeerReplicator& peer) { return peer.get_report().received_index; });
+  // Without a backup to take over, slowness says nothing about this process.
+  const bool has_backup = std::ranges::any_of(peers_, [&](const PeerReplicator& peer) {
+    return peer.is_responding() && membership_.is_member(peer.get_process().id);
+  });
+  if (!has_backup) prompt_time_ = process_.now;
+  if (received_index >= probe_index_) {
+    if (process_.now - probe_time_ <= timeout) prompt_time_ = process_.now;
+    probe_index_ = log.get_last_index();
+    probe_time_ = process_.now;
+  }
+  return process_.now - prompt_time_ > kMaxSlowTimeouts * timeout ||
+         log.get_offset(log.get_commit_index()) >
+             log.get_offset(log.get_durable_index()) + process_.options.max_log_bytes / 2;
 }
 
 void Departures::choose_leaver() {

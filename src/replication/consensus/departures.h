@@ -11,7 +11,7 @@ namespace crpc::replication::detail::agreement {
 class Departures {
  public:
   Departures(ProcessState& process, const PeerTable& peers, const Membership& membership)
-      : process_(process), peers_(peers), membership_(membership) {}
+      : process_(process), peers_(peers), membership_(membership), prompt_time_(process.now) {}
 
   /// Zero if there is none.
   MemberId get_successor_id() const { return successor_id_; }
@@ -24,6 +24,8 @@ class Departures {
  private:
   /// Returns why `peer` cannot take over, or null.
   const char* find_handover_obstacle(const PeerReplicator& peer) const;
+  /// Whether another primary may do better, because this one's disk or its way to the backups stays slow.
+  bool detect_slowness();
   void choose_leaver();
 
   ProcessState& process_;
@@ -33,6 +35,11 @@ class Departures {
   RunTime handover_deadline_{};
   /// The one member that may stop. It counts as gone until it is replaced.
   MemberId leaver_id_ = 0;
+  /// The entry whose way to a majority is being timed.
+  LogIndex probe_index_ = 0;
+  RunTime probe_time_{};
+  /// When one last took less than an election timeout.
+  RunTime prompt_time_;
 };
 
 }  // namespace crpc::replication::detail::agreement

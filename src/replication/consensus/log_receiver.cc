@@ -40,11 +40,11 @@ void LogReceiver::handle_heartbeat(const HeartbeatRequest& heartbeat) {
   lag_threshold_index_ = std::exchange(heartbeat_commit_index_, primary_commit_index_);
 }
 
-void LogReceiver::handle_append(AppendRequest append, std::uint64_t max_unapplied_bytes) {
+void LogReceiver::handle_append(const AppendRequest& append, std::uint64_t max_unapplied_bytes) {
   handle_progress(append.progress);
   if (process_.count_unapplied_bytes() > max_unapplied_bytes) return;
   if (!merge_batch(append.batch)) {
-    keep_early_batch(std::move(append.batch));
+    keep_early_batch(append.batch);
     return;
   }
   while (!early_batches_.empty() && received_index_ && early_batches_.begin()->first <= *received_index_) {
@@ -67,13 +67,13 @@ bool LogReceiver::merge_batch(const EntryBatch& batch) {
   return true;
 }
 
-void LogReceiver::keep_early_batch(EntryBatch batch) {
+void LogReceiver::keep_early_batch(const EntryBatch& batch) {
   const LogIndex previous_index = batch.previous.index;
   if (previous_index <= received_index_.value_or(0) || early_batches_.size() >= kMaxEntryMessagesInFlight ||
       early_bytes_ >= kMaxEntryBytesInFlight)
     return;
   const std::uint64_t bytes = count_payload_bytes(batch);
-  if (early_batches_.try_emplace(previous_index, std::move(batch)).second) early_bytes_ += bytes;
+  if (early_batches_.try_emplace(previous_index, batch).second) early_bytes_ += bytes;
 }
 
 void LogReceiver::raise_received_index(LogIndex index) {

@@ -27,14 +27,14 @@ class LogReceiver {
   void start_epoch();
   void handle_heartbeat(const HeartbeatRequest& heartbeat);
   /// Ignores the entries while more than `max_unapplied_bytes` wait to be applied.
-  void handle_append(AppendRequest append, std::uint64_t max_unapplied_bytes);
+  void handle_append(const AppendRequest& append, std::uint64_t max_unapplied_bytes);
   /// The primary's log contains the snapshot's position, whose index is `index`.
   void handle_installed_snapshot(LogIndex index) { raise_received_index(index); }
 
  private:
   void handle_progress(const PrimaryProgress& progress);
   bool merge_batch(const EntryBatch& batch);
-  void keep_early_batch(EntryBatch batch);
+  void keep_early_batch(const EntryBatch& batch);
   void raise_received_index(LogIndex index);
 
   ProcessState& process_;

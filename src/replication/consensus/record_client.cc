@@ -59,6 +59,7 @@ void RecordClient::poll() {
   const bool is_current = get_current_record() != nullptr;
   if (is_current) urgent_read_count_ = 0;
   Duration interval = std::min(kMaxPollInterval, 20 * process_.options.election_timeout);
+  if (!request_error_.empty()) interval = std::min(interval, 5 * process_.options.election_timeout);
   if (process_.get_epoch() == 0) interval = std::min(interval, 2 * process_.options.election_timeout);
   if (!is_current)
     interval =

@@ -6,6 +6,11 @@
 #include "util/assert.h"
 
 namespace crpc::replication::detail::agreement {
+namespace {
+
+constexpr std::uint64_t kCompactionStepBytes = std::uint64_t{1} << 20;
+
+}  // namespace
 
 std::optional<LogIndex> find_common_index(const LogSummary& left, const LogSummary& right) {
   std::size_t left_count = left.epoch_ends.size();
@@ -101,6 +106,12 @@ std::optional<CommittedEntry> ReplicatedLog::take_committed_entry() {
 
 void ReplicatedLog::compact(LogIndex index) {
   index = std::min({index, applied_index_, durable_index_});
+  const std::uint64_t end_offset = get_offset(get_last_index());
+  const std::uint64_t growth =
+      end_offset - std::min(end_offset, std::exchange(compaction_end_offset_, end_offset));
+  const auto step_end =
+      std::ranges::upper_bound(slots_, base_offset_ + growth + kCompactionStepBytes, {}, &Slot::end_offset);
+  index = std::min<LogIndex>(index, get_base().index + (step_end - slots_.begin()) + 1);
   if (index <= get_base().index) return;
   const LogPosition base = get_position(index);
   base_offset_ = get_offset(index);

@@ -51,7 +51,8 @@ class ReplicatedLog {
   bool merge_batch(const EntryBatch& batch);
   void raise_commit_index(LogIndex index);
   std::optional<CommittedEntry> take_committed_entry();
-  /// Drops the entries up to `index` from memory, as far as they are applied and durable.
+  /// Drops the entries up to `index` from memory, as far as they are applied and durable. Freeing takes time,
+  /// so one call shrinks the log by only about 1 MiB.
   void compact(LogIndex index);
   void handle_durable_operation(StorageOperationId operation);
 
@@ -75,6 +76,8 @@ class ReplicatedLog {
   LogSummary summary_;
   std::deque<Slot> slots_;
   std::uint64_t base_offset_ = 0;
+  /// The end of the log at the last compaction.
+  std::uint64_t compaction_end_offset_ = 0;
   LogIndex commit_index_;
   LogIndex applied_index_;
   /// Zero after an installed snapshot, until base_operation_ is durable.
