@@ -25,6 +25,7 @@ class ByteBuffer {
 
   std::byte* data() const { return bytes_.get(); }
   std::size_t size() const { return size_; }
+  std::size_t capacity() const { return capacity_; }
   bool empty() const { return size_ == 0; }
   ByteView get_view() const { return {data(), size_}; }
 

@@ -7,6 +7,7 @@
 #include "core/server/call_holder.h"
 #include "crpc/replication/configuration_store.h"
 #include "replication/service/entry_format.h"
+#include "util/prefetch.h"
 
 namespace crpc::replication::detail {
 
@@ -26,6 +27,8 @@ enum class BatchOutcome : std::uint8_t {
 struct CallBatch {
   ByteBuffer records;
   ByteBuffer queries;
+  /// A guess of the size of `results`, within its capacity.
+  std::size_t expected_result_bytes = 0;
 
   /// Those of `records`, and from `query_offset` on those of `queries`.
   alignas(64) ByteBuffer results;
@@ -35,10 +38,16 @@ struct CallBatch {
   Epoch epoch = 0;
 };
 
-/// Passes the batches of one socket to the log thread and back, in order and without a lock.
+/// Passes the batches of one socket to the log thread and back, in order and without a lock. Each read of what
+/// the other side has written misses the cache, so the log thread prefetches in stages, for all rings at once.
 class BatchRing {
  public:
   static constexpr std::uint64_t kCapacity = 8192;
+
+  struct Slot {
+    CallBatch* batch;
+    std::size_t record_bytes;
+  };
 
   explicit BatchRing(std::shared_ptr<crpc::detail::AnswerSignal> answer_signal)
       : answer_signal_(std::move(answer_signal)) {}
@@ -47,38 +56,50 @@ class BatchRing {
   std::uint64_t count_outstanding_batches() const { return submitted_count_ - reclaimed_count_; }
   /// Requires fewer than kCapacity outstanding batches.
   void submit_batch(CallBatch& batch) {
-    slots_[submitted_count_ % kCapacity] = &batch;
-    published_count_.store(++submitted_count_);
+    slots_[submitted_count_ % kCapacity] = {&batch, batch.records.size()};
+    published_submitted_count_.store(++submitted_count_);
   }
-  /// Returns the oldest batch if it is finished, or else null.
-  CallBatch* reclaim_batch() {
-    return reclaimed_count_ == finished_count_.load(std::memory_order_acquire)
-               ? nullptr
-               : slots_[reclaimed_count_++ % kCapacity];
+  /// Returns true, once for each batch in order, if the log thread has given it back.
+  bool reclaim_batch() {
+    if (reclaimed_count_ == published_finished_count_.load(std::memory_order_acquire)) return false;
+    ++reclaimed_count_;
+    return true;
   }
 
   // For the log thread.
-  void prefetch_count() const { __builtin_prefetch(&published_count_); }
-  /// Returns the oldest batch that was not taken, or null.
-  CallBatch* peek_batch() const {
-    return taken_count_ == published_count_.load() ? nullptr : slots_[taken_count_ % kCapacity];
+  [[gnu::always_inline]] void prefetch_slot() const {
+    crpc::detail::prefetch_for_read(&published_submitted_count_, 1);
+    crpc::detail::prefetch_for_read(&slots_[taken_count_ % kCapacity], 1);
   }
-  void take_batch() { ++taken_count_; }
-  /// Gives the oldest taken batch back.
-  void finish_batch() {
-    finished_count_.store(++log_finished_count_, std::memory_order_release);
+  /// Returns the oldest batch that was not taken, or null.
+  const Slot* peek_slot() const {
+    return taken_count_ == published_submitted_count_.load() ? nullptr : &slots_[taken_count_ % kCapacity];
+  }
+  void take_slot() { ++taken_count_; }
+  /// Marks the oldest taken batch as finished. Returns true if it is the first since return_batches.
+  bool finish_batch() {
+    if (finished_count_++ != returned_count_) return false;
+    crpc::detail::prefetch_for_write(&published_finished_count_, 1);
+    crpc::detail::prefetch_for_write(answer_signal_.get(), sizeof(crpc::detail::AnswerSignal));
+    return true;
+  }
+  /// Gives the finished batches back, and wakes the socket.
+  void return_batches() {
+    returned_count_ = finished_count_;
+    published_finished_count_.store(finished_count_, std::memory_order_release);
     answer_signal_->raise_signal();
   }
 
  private:
   const std::shared_ptr<crpc::detail::AnswerSignal> answer_signal_;
+  std::uint64_t taken_count_ = 0;
+  std::uint64_t finished_count_ = 0;
+  std::uint64_t returned_count_ = 0;
   alignas(64) std::uint64_t submitted_count_ = 0;
   std::uint64_t reclaimed_count_ = 0;
-  alignas(64) std::uint64_t taken_count_ = 0;
-  std::uint64_t log_finished_count_ = 0;
-  alignas(64) std::atomic<std::uint64_t> published_count_{0};
-  alignas(64) std::atomic<std::uint64_t> finished_count_{0};
-  alignas(64) std::array<CallBatch*, kCapacity> slots_{};
+  alignas(64) std::atomic<std::uint64_t> published_submitted_count_{0};
+  alignas(64) std::atomic<std::uint64_t> published_finished_count_{0};
+  alignas(64) std::array<Slot, kCapacity> slots_{};
 };
 
 }  // namespace crpc::replication::detail

@@ -11,6 +11,7 @@ namespace {
 /// A batch of this size takes no further call, and a free batch keeps no more storage.
 constexpr std::size_t kFullBatchBytes = std::size_t{32} << 10;
 constexpr std::size_t kMaxFreeBatches = 64;
+constexpr std::size_t kExpectedResultBytes = 16;
 /// The rest of the ring is for the reserved methods, which overload must not shed.
 constexpr std::uint64_t kMaxOperationBatches = BatchRing::kCapacity / 2;
 
@@ -193,12 +194,13 @@ void CallQueue::finish_batch() {
   if (!open_batch_ || open_batch_->calls.empty()) return;
   run_.method = last_query_method_ = nullptr;
   cached_connection_id_.reset();
+  open_batch_->expected_result_bytes = std::min(open_batch_->results.capacity(), open_batch_->calls.size() * kExpectedResultBytes);
   ring_.submit_batch(*submitted_batches_.emplace_back(std::move(open_batch_)));
   if (!context_.gather_signal.is_raised()) context_.gather_signal.raise_signal();
 }
 
 void CallQueue::send_answers() {
-  while (ring_.reclaim_batch() != nullptr) {
+  while (ring_.reclaim_batch()) {
     std::unique_ptr<SocketBatch> batch = std::move(submitted_batches_.front());
     submitted_batches_.pop_front();
     answer_batch(*batch);

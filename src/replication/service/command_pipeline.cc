@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kGatherInterval = std::chrono::microseconds(60);
 /// An entry of this size takes no further batch.
 constexpr std::size_t kFullEntryBytes = std::size_t{64} << 10;
+/// The processor prefetches the rest of a long batch by itself.
+constexpr std::size_t kMaxPrefetchedBytes = 1024;
+constexpr std::size_t kMaxRetainedResultBytes = 4 * kFullEntryBytes;
 /// Heartbeats wait for the end of a turn.
 constexpr std::size_t kMaxAppliedBytesPerTurn = std::size_t{256} << 10;
 
@@ -36,14 +39,14 @@ void CommandPipeline::stop_serving() {
   period_ = kNotServing;
   serving_.set_period(kNotServing);
   groups_.clear();
-  while (!taken_batches_.empty()) finish_oldest_batch(BatchOutcome::kUndecided);
+  abandon_batches(BatchOutcome::kUndecided);
 }
 
 void CommandPipeline::refuse_batches() {
   CRPC_ASSERT(taken_batches_.empty());
   while (has_waiting_batches()) {
     take_batches();
-    while (!taken_batches_.empty()) finish_oldest_batch(BatchOutcome::kRefused);
+    abandon_batches(BatchOutcome::kRefused);
   }
 }
 
@@ -54,7 +57,7 @@ TimePoint CommandPipeline::get_gather_time() const {
 
 std::size_t CommandPipeline::take_batches() {
   gather_signal_.clear_signal();
-  for (const BatchRing* ring : rings_) ring->prefetch_count();
+  for (const BatchRing* ring : rings_) ring->prefetch_slot();
   std::size_t record_bytes = 0;
   for (; taken_local_count_ < local_batches_.size() && record_bytes < kFullEntryBytes; ++taken_local_count_) {
     taken_batches_.push_back({&local_batches_[taken_local_count_], nullptr});
@@ -63,17 +66,16 @@ std::size_t CommandPipeline::take_batches() {
   for (std::size_t ring_count = 0; ring_count < rings_.size(); ++ring_count) {
     BatchRing& ring = *rings_[next_ring_index_];
     next_ring_index_ = (next_ring_index_ + 1) % rings_.size();
-    while (CallBatch* batch = ring.peek_batch()) {
+    while (const BatchRing::Slot* slot = ring.peek_slot()) {
       if (record_bytes >= kFullEntryBytes) {
         gather_signal_.raise_signal();
         return record_bytes;
       }
-      ring.take_batch();
-      taken_batches_.push_back({batch, &ring});
-      record_bytes += batch->records.size();
-      __builtin_prefetch(batch->records.data());
-      __builtin_prefetch(batch->queries.data());
-      __builtin_prefetch(&batch->results, 1);
+      ring.take_slot();
+      taken_batches_.push_back({slot->batch, &ring});
+      record_bytes += slot->record_bytes;
+      crpc::detail::prefetch_for_read(slot->batch, 1);
+      crpc::detail::prefetch_for_write(&slot->batch->results, 1);
     }
   }
   return record_bytes;
@@ -86,6 +88,10 @@ bool CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   const std::size_t batch_count = taken_batches_.size() - first_index;
   if (batch_count == 0) return false;
   const auto first_batch = taken_batches_.end() - static_cast<std::ptrdiff_t>(batch_count);
+  for (auto taken = first_batch; taken != taken_batches_.end(); ++taken) {
+    for (const ByteBuffer* bytes : {&taken->batch->records, &taken->batch->queries})
+      crpc::detail::prefetch_for_read(bytes->data(), std::min(bytes->size(), kMaxPrefetchedBytes));
+  }
   Group& group =
       groups_.emplace_back(Group{.batch_count = batch_count, .gather_time = now, .wall_time = wall_time});
   if (record_bytes == 0) {
@@ -100,7 +106,7 @@ bool CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
     group.index = consensus_.append_entry(std::move(entry));
   }
   for (auto taken = first_batch; taken != taken_batches_.end(); ++taken) {
-    __builtin_prefetch(taken->batch->results.data(), 1);
+    crpc::detail::prefetch_for_write(taken->batch->results.data(), taken->batch->expected_result_bytes);
     state_.prefetch_records(taken->batch->records.get_view());
     state_.prefetch_queries(taken->batch->queries.get_view());
   }
@@ -131,8 +137,8 @@ void CommandPipeline::apply_entry(const CommittedEntry& committed, TimePoint now
     finish_group(records);
   } else {
     state_.prefetch_records(records);
-    state_.apply_records(records, discarded_results_);
-    discarded_results_.clear(4 * kFullEntryBytes);
+    state_.apply_records(records, results_);
+    results_.clear(kMaxRetainedResultBytes);
   }
   checksums_.record_entry(committed.index, previous_time, state_);
 }
@@ -143,11 +149,24 @@ void CommandPipeline::finish_group(ByteView records) {
   FieldReader fields(records);
   for (std::size_t count = 0; count < group.batch_count; ++count) {
     CallBatch& batch = *taken_batches_.front().batch;
-    state_.apply_records(fields.read_bytes(batch.records.size()), batch.results);
-    batch.query_offset = batch.results.size();
-    state_.run_queries(batch.queries.get_view(), group.wall_time, batch.results);
+    state_.apply_records(fields.read_bytes(batch.records.size()), results_);
+    batch.query_offset = results_.size();
+    state_.run_queries(batch.queries.get_view(), group.wall_time, results_);
+    batch.results.append_bytes(results_.get_view());
+    results_.clear(kMaxRetainedResultBytes);
     finish_oldest_batch(BatchOutcome::kApplied);
   }
+  return_batches();
+}
+
+void CommandPipeline::abandon_batches(BatchOutcome outcome) {
+  while (!taken_batches_.empty()) finish_oldest_batch(outcome);
+  return_batches();
+}
+
+void CommandPipeline::return_batches() {
+  for (BatchRing* ring : finished_rings_) ring->return_batches();
+  finished_rings_.clear();
 }
 
 void CommandPipeline::finish_oldest_batch(BatchOutcome outcome) {
@@ -157,7 +176,10 @@ void CommandPipeline::finish_oldest_batch(BatchOutcome outcome) {
   batch->period = period_;
   batch->epoch = epoch_;
   if (outcome != BatchOutcome::kApplied) batch->query_offset = 0;
-  if (ring != nullptr) return ring->finish_batch();
+  if (ring != nullptr) {
+    if (ring->finish_batch()) finished_rings_.push_back(ring);
+    return;
+  }
   const LocalBatch local_batch = std::move(local_batches_.front());
   local_batches_.pop_front();
   --taken_local_count_;

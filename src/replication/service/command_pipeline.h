@@ -78,7 +78,9 @@ class CommandPipeline {
   void apply_entry(const CommittedEntry& committed, TimePoint now);
   /// `records` are those of the oldest group's entry.
   void finish_group(ByteView records);
+  void abandon_batches(BatchOutcome outcome);
   void finish_oldest_batch(BatchOutcome outcome);
+  void return_batches();
 
   Consensus& consensus_;
   ReplicatedState& state_;
@@ -94,8 +96,10 @@ class CommandPipeline {
   std::size_t taken_local_count_ = 0;
   std::deque<TakenBatch> taken_batches_;
   std::deque<Group> groups_;
-  /// The results that no call waits for.
-  ByteBuffer discarded_results_;
+  /// The rings that have finished batches and were not signalled yet.
+  std::vector<BatchRing*> finished_rings_;
+  /// The state machine writes here, where no store misses the cache.
+  ByteBuffer results_;
 
   ServingPeriod period_ = kNotServing;
   ServingPeriod period_count_ = 0;

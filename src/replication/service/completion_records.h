@@ -3,6 +3,7 @@
 #include <span>
 
 #include "replication/service/entry_format.h"
+#include "util/prefetch.h"
 
 namespace crpc::replication::detail {
 
@@ -11,6 +12,11 @@ namespace crpc::replication::detail {
 class CompletionRecords {
  public:
   std::size_t get_size() const { return bytes_.size() - begin_offset_; }
+  /// Prepares acknowledge_calls, and store_run for about `run_bytes`.
+  [[gnu::always_inline]] void prefetch_ends(std::size_t run_bytes) const {
+    crpc::detail::prefetch_for_read(bytes_.data() + begin_offset_, std::min<std::size_t>(get_size(), 256));
+    crpc::detail::prefetch_for_write(bytes_.data() + bytes_.size(), std::min({run_bytes, bytes_.capacity() - bytes_.size(), std::size_t{1024}}));
+  }
 
   /// `sequence_count` is the number of sequences that `operations` span.
   void store_run(std::uint64_t first_sequence, std::uint64_t sequence_count, ByteView operations,

@@ -100,12 +100,18 @@ void ReplicatedState::resolve_calls(ConnectionHandle handle, FieldReader body, B
 }
 
 void ReplicatedState::remove_connection(ConnectionHandle handle) {
+  connection_cache_[handle % connection_cache_.size()] = {};
   if (const auto node = connections_.extract(handle)) record_bytes_ -= node.mapped().records.get_size();
 }
 
 ReplicatedState::Connection* ReplicatedState::find_connection(ConnectionHandle handle) {
+  CacheEntry& entry = connection_cache_[handle % connection_cache_.size()];
+  if (entry.handle == handle) [[likely]]
+    return entry.connection;
   const auto position = connections_.find(handle);
-  return position != connections_.end() ? &position->second : nullptr;
+  if (position == connections_.end()) return nullptr;
+  entry = {handle, &position->second};
+  return entry.connection;
 }
 
 ReplicatedState::Connection* ReplicatedState::authenticate_connection(ConnectionHandle handle,
@@ -115,12 +121,15 @@ ReplicatedState::Connection* ReplicatedState::authenticate_connection(Connection
   return connection != nullptr && connection->digest == digest ? connection : nullptr;
 }
 
-void ReplicatedState::prefetch_records(ByteView records) const {
+void ReplicatedState::prefetch_records(ByteView records) {
   visit_records(records, [this](const RecordHeader& header, ByteView bytes) {
     if (header.kind != RecordKind::kCalls) return;
     FieldReader body(bytes);
     body.read_value<RunHeader>();
+    const Connection* connection = find_connection(header.handle);
+    crpc::detail::prefetch_for_write(connection, connection != nullptr ? sizeof(CompletionRecords) : 0);
     runner_.prefetch_operations(body.get_remaining_bytes());
+    if (connection != nullptr) connection->records.prefetch_ends(2 * bytes.size());
   });
 }
 
@@ -151,6 +160,7 @@ void ReplicatedState::read_snapshot(SnapshotReader& reader) {
   time_ = LogTime(Duration(reader.read_message<std::int64_t>()));
   checksum_ = reader.read_message<std::uint64_t>();
   last_handle_ = reader.read_message<ConnectionHandle>();
+  connection_cache_ = {};
   connections_.clear();
   record_bytes_ = 0;
   for (auto count = reader.read_message<std::uint64_t>(); count > 0; --count) {

@@ -29,7 +29,7 @@ class ReplicatedState {
   void run_queries(ByteView operations, LogTime time, ByteBuffer& results) {
     runner_.run_queries(operations, std::max(time, time_), results);
   }
-  void prefetch_records(ByteView records) const;
+  void prefetch_records(ByteView records);
   void prefetch_queries(ByteView operations) const { runner_.prefetch_operations(operations); }
 
   void write_snapshot(SnapshotWriter& writer) const;
@@ -45,9 +45,13 @@ class ReplicatedState {
 
  private:
   struct Connection {
-    SecretDigest digest{};
-    bool is_fenced = false;
     CompletionRecords records;
+    bool is_fenced = false;
+    SecretDigest digest{};
+  };
+  struct CacheEntry {
+    ConnectionHandle handle = kNoConnection;
+    Connection* connection = nullptr;
   };
 
   void apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results);
@@ -64,6 +68,8 @@ class ReplicatedState {
   std::uint64_t checksum_ = 0;
   ConnectionHandle last_handle_ = kNoConnection;
   std::unordered_map<ConnectionHandle, Connection> connections_;
+  /// A direct-mapped cache of `connections_`, whose lookup costs a division and two cache misses.
+  std::array<CacheEntry, 2048> connection_cache_{};
   std::size_t record_bytes_ = 0;
 };
 
