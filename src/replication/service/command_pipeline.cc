@@ -12,6 +12,8 @@ constexpr std::size_t kFullEntryBytes = std::size_t{64} << 10;
 /// The processor prefetches the rest of a long batch by itself.
 constexpr std::size_t kMaxPrefetchedBytes = 1024;
 constexpr std::size_t kMaxRetainedResultBytes = 4 * kFullEntryBytes;
+/// StateMachine::prefetch_operation runs this far ahead. At the time of the append it would be too early for the TLB.
+constexpr std::size_t kPrefetchDistanceBytes = 512;
 /// Heartbeats wait for the end of a turn.
 constexpr std::size_t kMaxAppliedBytesPerTurn = std::size_t{256} << 10;
 
@@ -101,14 +103,11 @@ bool CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
     store_value(entry.data() + kEntryHeaderBytes,
                 EntryHeader{kEntryVersion, wall_time.time_since_epoch().count()});
     std::byte* output = entry.data() + kEntryHeaderBytes + sizeof(EntryHeader);
-    for (auto taken = first_batch; taken != taken_batches_.end(); ++taken)
-      output = std::ranges::copy(taken->batch->records.get_view(), output).out;
+    for (auto taken = first_batch; taken != taken_batches_.end(); ++taken) {
+      const ByteBuffer& records = taken->batch->records;
+      output = std::copy_n(records.data(), records.size(), output);
+    }
     group.index = consensus_.append_entry(std::move(entry));
-  }
-  for (auto taken = first_batch; taken != taken_batches_.end(); ++taken) {
-    crpc::detail::prefetch_for_write(taken->batch->results.data(), taken->batch->expected_result_bytes);
-    state_.prefetch_records(taken->batch->records.get_view());
-    state_.prefetch_queries(taken->batch->queries.get_view());
   }
   return true;
 }
@@ -136,19 +135,39 @@ void CommandPipeline::apply_entry(const CommittedEntry& committed, TimePoint now
     while (groups_.front().index == 0) finish_group({});
     finish_group(records);
   } else {
-    state_.prefetch_records(records);
-    state_.apply_records(records, results_);
-    results_.clear(kMaxRetainedResultBytes);
+    apply_without_calls(records);
   }
   checksums_.record_entry(committed.index, previous_time, state_);
+}
+
+void CommandPipeline::apply_without_calls(ByteView records) {
+  FieldReader upcoming(records);
+  for (ByteView current; !current.empty() || !upcoming.is_finished();) {
+    const ByteView next = read_records(upcoming, kPrefetchDistanceBytes);
+    state_.prefetch_records(next);
+    state_.apply_records(std::exchange(current, next), results_);
+    results_.clear(kMaxRetainedResultBytes);
+  }
 }
 
 void CommandPipeline::finish_group(ByteView records) {
   const Group group = groups_.front();
   groups_.pop_front();
   FieldReader fields(records);
+  FieldReader upcoming(records);
+  std::size_t prefetched_count = 0;
+  std::size_t prefetched_bytes = 0;
   for (std::size_t count = 0; count < group.batch_count; ++count) {
     CallBatch& batch = *taken_batches_.front().batch;
+    const std::size_t batch_bytes = batch.records.size() + batch.queries.size();
+    for (; prefetched_count < group.batch_count && prefetched_bytes < batch_bytes + kPrefetchDistanceBytes; ++prefetched_count) {
+      const CallBatch& later = *taken_batches_[prefetched_count - count].batch;
+      crpc::detail::prefetch_for_write(later.results.data(), later.expected_result_bytes);
+      state_.prefetch_records(upcoming.read_bytes(later.records.size()));
+      state_.prefetch_queries(later.queries.get_view());
+      prefetched_bytes += later.records.size() + later.queries.size();
+    }
+    prefetched_bytes -= batch_bytes;
     state_.apply_records(fields.read_bytes(batch.records.size()), results_);
     batch.query_offset = results_.size();
     state_.run_queries(batch.queries.get_view(), group.wall_time, results_);

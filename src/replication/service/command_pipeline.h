@@ -76,6 +76,7 @@ class CommandPipeline {
   /// records.
   std::size_t take_batches();
   void apply_entry(const CommittedEntry& committed, TimePoint now);
+  void apply_without_calls(ByteView records);
   /// `records` are those of the oldest group's entry.
   void finish_group(ByteView records);
   void abandon_batches(BatchOutcome outcome);
