@@ -38,8 +38,9 @@ struct CallBatch {
   Epoch epoch = 0;
 };
 
-/// Passes the batches of one socket to the log thread and back, in order and without a lock. Each read of what
-/// the other side has written misses the cache, so the log thread prefetches in stages, for all rings at once.
+/// Passes the batches of one socket to the log thread and back, in order and without a lock. Each read of
+/// what the other side has written misses the cache, so the log thread prefetches in stages, for all rings at
+/// once.
 class BatchRing {
  public:
   static constexpr std::uint64_t kCapacity = 8192;

@@ -194,7 +194,8 @@ void CallQueue::finish_batch() {
   if (!open_batch_ || open_batch_->calls.empty()) return;
   run_.method = last_query_method_ = nullptr;
   cached_connection_id_.reset();
-  open_batch_->expected_result_bytes = std::min(open_batch_->results.capacity(), open_batch_->calls.size() * kExpectedResultBytes);
+  open_batch_->expected_result_bytes =
+      std::min(open_batch_->results.capacity(), open_batch_->calls.size() * kExpectedResultBytes);
   ring_.submit_batch(*submitted_batches_.emplace_back(std::move(open_batch_)));
   if (!context_.gather_signal.is_raised()) context_.gather_signal.raise_signal();
 }

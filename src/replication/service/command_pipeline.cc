@@ -6,13 +6,17 @@ namespace crpc::replication::detail {
 namespace {
 
 /// While entries are in flight, the next leaves this long after the last.
-constexpr Duration kGatherInterval = std::chrono::microseconds(60);
+constexpr Duration kGatherInterval = std::chrono::microseconds(100);
+/// Otherwise each batch of the last entry but the first adds this much, up to that interval. So a lone call
+/// leaves at once, and a fast commit does not make a busy shard send many small entries.
+constexpr Duration kGatherDelayPerBatch = std::chrono::microseconds(20);
 /// An entry of this size takes no further batch.
 constexpr std::size_t kFullEntryBytes = std::size_t{64} << 10;
 /// The processor prefetches the rest of a long batch by itself.
 constexpr std::size_t kMaxPrefetchedBytes = 1024;
 constexpr std::size_t kMaxRetainedResultBytes = 4 * kFullEntryBytes;
-/// StateMachine::prefetch_operation runs this far ahead. At the time of the append it would be too early for the TLB.
+/// StateMachine::prefetch_operation runs this far ahead. At the time of the append it would be too early for
+/// the TLB.
 constexpr std::size_t kPrefetchDistanceBytes = 512;
 /// Heartbeats wait for the end of a turn.
 constexpr std::size_t kMaxAppliedBytesPerTurn = std::size_t{256} << 10;
@@ -54,7 +58,7 @@ void CommandPipeline::refuse_batches() {
 
 TimePoint CommandPipeline::get_gather_time() const {
   if (!has_waiting_batches() || !consensus_.can_append()) return TimePoint::max();
-  return groups_.empty() ? TimePoint{} : groups_.back().gather_time + kGatherInterval;
+  return groups_.empty() ? idle_gather_time_ : groups_.back().gather_time + kGatherInterval;
 }
 
 std::size_t CommandPipeline::take_batches() {
@@ -89,6 +93,8 @@ bool CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   const std::size_t record_bytes = take_batches();
   const std::size_t batch_count = taken_batches_.size() - first_index;
   if (batch_count == 0) return false;
+  idle_gather_time_ =
+      now + std::min(kGatherInterval, kGatherDelayPerBatch * static_cast<Duration::rep>(batch_count - 1));
   const auto first_batch = taken_batches_.end() - static_cast<std::ptrdiff_t>(batch_count);
   for (auto taken = first_batch; taken != taken_batches_.end(); ++taken) {
     for (const ByteBuffer* bytes : {&taken->batch->records, &taken->batch->queries})
@@ -160,7 +166,8 @@ void CommandPipeline::finish_group(ByteView records) {
   for (std::size_t count = 0; count < group.batch_count; ++count) {
     CallBatch& batch = *taken_batches_.front().batch;
     const std::size_t batch_bytes = batch.records.size() + batch.queries.size();
-    for (; prefetched_count < group.batch_count && prefetched_bytes < batch_bytes + kPrefetchDistanceBytes; ++prefetched_count) {
+    for (; prefetched_count < group.batch_count && prefetched_bytes < batch_bytes + kPrefetchDistanceBytes;
+         ++prefetched_count) {
       const CallBatch& later = *taken_batches_[prefetched_count - count].batch;
       crpc::detail::prefetch_for_write(later.results.data(), later.expected_result_bytes);
       state_.prefetch_records(upcoming.read_bytes(later.records.size()));

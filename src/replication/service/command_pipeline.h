@@ -97,6 +97,8 @@ class CommandPipeline {
   std::size_t taken_local_count_ = 0;
   std::deque<TakenBatch> taken_batches_;
   std::deque<Group> groups_;
+  /// When the next group is due if none is in flight.
+  TimePoint idle_gather_time_;
   /// The rings that have finished batches and were not signalled yet.
   std::vector<BatchRing*> finished_rings_;
   /// The state machine writes here, where no store misses the cache.

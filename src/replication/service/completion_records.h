@@ -15,7 +15,9 @@ class CompletionRecords {
   /// Prepares acknowledge_calls, and store_run for about `run_bytes`.
   [[gnu::always_inline]] void prefetch_ends(std::size_t run_bytes) const {
     crpc::detail::prefetch_for_read(bytes_.data() + begin_offset_, std::min<std::size_t>(get_size(), 256));
-    crpc::detail::prefetch_for_write(bytes_.data() + bytes_.size(), std::min({run_bytes, bytes_.capacity() - bytes_.size(), std::size_t{1024}}));
+    crpc::detail::prefetch_for_write(
+        bytes_.data() + bytes_.size(),
+        std::min({run_bytes, bytes_.capacity() - bytes_.size(), std::size_t{1024}}));
   }
 
   /// `sequence_count` is the number of sequences that `operations` span.

@@ -155,7 +155,8 @@ void visit_records(ByteView records, Visitor visit) {
 inline ByteView read_records(FieldReader& fields, std::size_t min_bytes) {
   const ByteView records = fields.get_remaining_bytes();
   const auto count_read_bytes = [&] { return records.size() - fields.get_remaining_bytes().size(); };
-  while (!fields.is_finished() && count_read_bytes() < min_bytes) fields.read_bytes(fields.read_value<RecordHeader>().body_bytes);
+  while (!fields.is_finished() && count_read_bytes() < min_bytes)
+    fields.read_bytes(fields.read_value<RecordHeader>().body_bytes);
   return records.first(count_read_bytes());
 }
 
