@@ -65,7 +65,8 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
                        .epoch = source.epoch,
                        .primary = has_failed ? std::nullopt : source.primary,
                        .is_ready = source.is_ready && !has_failed,
-                       .is_serving = serving_.get_period() != kNotServing,
+                       // Between two turns, the period can be that of an earlier epoch.
+                       .is_serving = serving_.get_period() != kNotServing && consensus_.is_serving(),
                        .is_healthy = source.is_healthy && !has_failed,
                        .reason = has_failed ? failure : source.refusal_reason,
                        .store_error = source.store_error,
