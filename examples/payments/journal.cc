@@ -1,18 +1,12 @@
 #include "journal.h"
 
-#include <crpc/crpc.h>
-#include <fcntl.h>
+#include <crpc/types.h>
+#include <fmt/format.h>
 #include <google/protobuf/text_format.h>
 #include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <boost/crc.hpp>
-#include <filesystem>
 #include <fstream>
-#include <utility>
-
-#include "log.h"
 
 namespace payments {
 namespace {
@@ -20,7 +14,6 @@ namespace {
 std::string format_entry(const JournalEntry& entry) {
   google::protobuf::TextFormat::Printer printer;
   printer.SetSingleLineMode(true);
-  printer.SetHideUnknownFields(true);  // A newer caller may send them, and they would not parse.
   std::string text;
   printer.PrintToString(entry, &text);
   return text;
@@ -32,13 +25,11 @@ std::uint32_t compute_checksum(const std::string& text) {
   return crc.checksum();
 }
 
-std::string prepend_checksum(const std::string& text) {
-  return std::to_string(compute_checksum(text)) + ' ' + text;
-}
-
 std::string remove_checksum(const std::string& line) { return line.substr(line.find(' ') + 1); }
 
-bool is_intact(const std::string& line) { return line == prepend_checksum(remove_checksum(line)); }
+bool is_intact(const std::string& line) {
+  return line == fmt::format("{} {}", compute_checksum(remove_checksum(line)), remove_checksum(line));
+}
 
 /// Returns whether one interrupted write can have left `tail`: it is cut short, or has sectors of zeros.
 /// Other damage is to an entry that was complete, and so may have been confirmed.
@@ -53,117 +44,53 @@ bool is_torn_write(const std::string& tail) {
          (newline_index == tail.size() - 1 && tail.find('\0') != std::string::npos);
 }
 
-/// Returns whether `entry` was written after `previous_entry`, in any of the forms that a copy can have.
-bool is_successor(const JournalEntry& entry, JournalEntry previous_entry) {
-  previous_entry = normalize_entry(previous_entry);
-  std::vector steps{previous_entry.step()};
-  if (previous_entry.step() == JournalEntry::PROMOTION) steps.push_back(JournalEntry::NO_STEP);
+std::string read_unused_file(const std::string& path) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "re"), fclose);
+  if (!file) throw fmt::system_error(errno, "cannot open the journal {}", path);
+  if (flock(fileno(file.get()), LOCK_SH | LOCK_NB) != 0)
+    throw fmt::system_error(errno, "cannot lock the journal {}; stop its shard first", path);
+  std::ifstream input(path);
+  return {std::istreambuf_iterator<char>(input), {}};
+}
+
+}  // namespace
+
+bool has_checksum(JournalEntry entry, std::uint32_t checksum) {
+  std::vector steps{entry.step()};
+  if (entry.step() == JournalEntry::PROMOTION || entry.step() == JournalEntry::NO_STEP)
+    steps = {JournalEntry::PROMOTION, JournalEntry::NO_STEP};
   for (const JournalEntry::Step step : steps) {
-    previous_entry.set_step(step);
+    entry.set_step(step);
     for (const bool is_replica : {false, true}) {
-      previous_entry.set_is_replica(is_replica);
-      if (entry.previous_checksum() == compute_checksum(format_entry(previous_entry))) return true;
+      entry.set_is_replica(is_replica);
+      if (compute_checksum(format_entry(entry)) == checksum) return true;
     }
   }
   return false;
 }
 
-}  // namespace
-
-JournalEntry normalize_entry(JournalEntry entry) {
-  entry.clear_is_replica();
-  if (entry.step() == JournalEntry::NO_STEP) entry.set_step(JournalEntry::PROMOTION);
-  return entry;
-}
-
-Journal::Journal(std::string path) : path_(std::move(path)), file_(std::fopen(path_.c_str(), "ae"), fclose) {
-  check_success(file_ != nullptr, "open");
-  const int descriptor = fileno(file_.get());
-  check_success(flock(descriptor, LOCK_EX | LOCK_NB) == 0, "lock");
-  std::setbuf(file_.get(), nullptr);  // Otherwise fclose would repeat a failed write.
-  read_entries();
-  check_success(ftruncate(descriptor, static_cast<off_t>(size_bytes_)) == 0, "truncate");
-  // The previous process may have ended before its last fsync, and the file's name may not be on disk yet.
-  const int directory = open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
-  const bool is_durable = fsync(descriptor) == 0 && fsync(directory) == 0;
-  close(directory);
-  check_success(is_durable, "synchronize");
-}
-
-void Journal::read_entries() {
-  std::ifstream input(path_);
-  check_success(input.is_open(), "read");
-  // A line without its newline sets eof.
-  for (std::string line; std::getline(input, line) && !input.eof() && is_intact(line);) {
+std::vector<JournalEntry> read_journal(const std::string& path) {
+  std::string text = read_unused_file(path);
+  std::vector<JournalEntry> entries;
+  std::size_t offset = 0;
+  const auto make_error = [&](std::string_view cause) {
+    return crpc::Error(fmt::format("the journal {} is corrupt at byte {}: {}", path, offset, cause));
+  };
+  for (std::size_t end = 0; (end = text.find('\n', offset)) != std::string::npos; offset = end + 1) {
+    std::string line = text.substr(offset, end - offset);
+    if (line.ends_with('\r')) line.pop_back();
+    if (line.empty()) continue;
+    if (!is_intact(line)) break;
     JournalEntry entry;
     if (!google::protobuf::TextFormat::ParseFromString(remove_checksum(line), &entry))
-      throw crpc::Error("the journal " + path_ + " has an unknown entry at byte " +
-                        std::to_string(size_bytes_));
-    if (entries_.empty() ? entry.previous_checksum() != 0 : !is_successor(entry, entries_.back()))
-      throw crpc::Error("the journal " + path_ + " is corrupt at byte " + std::to_string(size_bytes_) +
-                        ": the entry does not follow the previous line");
-    entries_.push_back(std::move(entry));
-    size_bytes_ += line.size() + 1;
+      throw make_error("the entry is of an unknown format");
+    if (entries.empty() ? entry.previous_checksum() != 0
+                        : !has_checksum(entries.back(), entry.previous_checksum()))
+      throw make_error("the entry does not follow the previous line");
+    entries.push_back(std::move(entry));
   }
-  check_success(!input.bad(), "read");
-  std::string tail(std::filesystem::file_size(path_) - size_bytes_, '\0');
-  if (tail.empty()) return;
-  input.clear();
-  check_success(input.seekg(static_cast<off_t>(size_bytes_)).read(tail.data(), std::ssize(tail)).good(),
-                "read");
-  if (!is_torn_write(tail))
-    throw crpc::Error("the journal " + path_ + " is corrupt at byte " + std::to_string(size_bytes_));
-  log_message("removing a torn write of " + std::to_string(tail.size()) + " bytes from the journal " + path_);
-}
-
-std::uint32_t Journal::get_last_checksum() const {
-  return entries_.empty() ? 0 : compute_checksum(format_entry(entries_.back()));
-}
-
-Receipt Journal::make_receipt(std::size_t entry_count) const {
-  Receipt receipt;
-  receipt.set_entry_count(entry_count);
-  // The entry's `previous_checksum` covers the earlier ones.
-  if (entry_count > 0)
-    receipt.set_checksum(compute_checksum(format_entry(normalize_entry(entries_.at(entry_count - 1)))));
-  return receipt;
-}
-
-bool Journal::contains_receipt(const Receipt& receipt) const {
-  return receipt.entry_count() <= entries_.size() &&
-         receipt.checksum() == make_receipt(receipt.entry_count()).checksum();
-}
-
-void Journal::append_entry(JournalEntry entry) {
-  check_file();
-  if (!entry.is_replica()) entry.set_previous_checksum(get_last_checksum());
-  const std::string line = prepend_checksum(format_entry(entry)) + '\n';
-  const int descriptor = fileno(file_.get());
-  has_failed_ = std::fputs(line.c_str(), file_.get()) < 0 || fdatasync(descriptor) != 0;
-  if (has_failed_) {
-    const int write_errno = errno;
-    // After a failed fdatasync the line can stay in the page cache, and look durable to the next process.
-    std::ignore = ftruncate(descriptor, static_cast<off_t>(size_bytes_));
-    errno = write_errno;
-  }
-  check_success(!has_failed_, "write");
-  size_bytes_ += line.size();
-  entries_.push_back(std::move(entry));
-}
-
-void Journal::check_file() const {
-  if (has_failed_) throw crpc::Error("an earlier write to the journal " + path_ + " failed");
-  struct stat open_file {};
-  struct stat named_file {};
-  check_success(fstat(fileno(file_.get()), &open_file) == 0 && stat(path_.c_str(), &named_file) == 0, "find");
-  if (open_file.st_ino != named_file.st_ino || std::cmp_not_equal(open_file.st_size, size_bytes_))
-    throw crpc::Error("the journal " + path_ + " was replaced or resized while it was open");
-}
-
-void Journal::check_success(bool is_ok, const std::string& operation) const {
-  if (is_ok) return;
-  const std::string cause = std::system_category().message(errno);
-  throw crpc::Error("cannot " + operation + " the journal " + path_ + ": " + cause);
+  if (!is_torn_write(text.substr(offset))) throw make_error("the checksum does not match");
+  return entries;
 }
 
 }  // namespace payments

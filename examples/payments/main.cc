@@ -1,6 +1,5 @@
-// Runs one process of the payments example: a shard, the gateway, or a client of either.
-#include <fcntl.h>
-#include <unistd.h>
+// Runs one process of the payments example: a replica of a shard, a gateway, or a client of either.
+#include <crpc/replication/etcd_store.h>
 
 #include <CLI/CLI.hpp>
 #include <charconv>
@@ -10,27 +9,22 @@
 
 #include "frontend.h"
 #include "gateway.h"
-#include "log.h"
+#include "import.h"
 #include "shard.h"
 
 namespace payments {
 namespace {
 
 struct Arguments {
+  std::string address;
   std::string key_path;
   std::string faults;
-  std::string address;
-  std::string journal_path;
-  std::uint32_t shard_index = 0;
-  std::uint32_t shard_count = 0;
-  std::string primary_address;
-  std::string standby_address;
-  bool force_primary = false;
-  bool accepts_journals = false;
-  std::string gateway_address;
+  std::string service = "payments";
+  std::string store;
+  std::string data_directory;
+  std::string seeds;
   std::string shard_key_path;
-  std::string receipt_directory;
-  std::vector<std::string> shard_addresses;
+  ImportOptions import;
 };
 
 /// The interceptor: prints an audit record when a call with a traceparent is answered.
@@ -43,7 +37,7 @@ void audit_call(crpc::ServerCall& call) {
   });
 }
 
-crpc::ServerOptions make_server_options(const Arguments& arguments, const std::string& service_name) {
+crpc::ServerOptions make_server_options(const Arguments& arguments, std::string_view service_name) {
   return {.listen = arguments.address,
           .credentials = crpc::Credentials::load_file(arguments.key_path),
           .faults = crpc::FaultOptions::parse(arguments.faults),
@@ -54,18 +48,6 @@ crpc::ServerOptions make_server_options(const Arguments& arguments, const std::s
 crpc::ClientOptions make_client_options(const Arguments& arguments, const std::string& key_path) {
   return {.credentials = crpc::Credentials::load_file(key_path),
           .faults = crpc::FaultOptions::parse(arguments.faults)};
-}
-
-/// Keeps a journal or a socket from getting the number of a closed standard descriptor, and with it the
-/// output. A write to a closed descriptor or a broken pipe, or beyond the file size limit, then fails, and
-/// does not end the process.
-bool protect_standard_descriptors() {
-  int descriptor = 0;
-  do {
-    descriptor = open("/dev/null", O_RDONLY);
-  } while (descriptor >= 0 && descriptor <= STDERR_FILENO);
-  return close(descriptor) == 0 && std::signal(SIGPIPE, SIG_IGN) != SIG_ERR &&
-         std::signal(SIGXFSZ, SIG_IGN) != SIG_ERR;
 }
 
 void flush_output() {
@@ -82,41 +64,30 @@ sigset_t block_exit_signals() {
   return signals;
 }
 
-void serve_until_signal(crpc::Server& server, const sigset_t& signals) {
-  server.start();
+/// `server` is a Server or a Replica.
+void drain_after_signal(auto& server, const sigset_t& signals) {
   int signal_number = 0;
   sigwait(&signals, &signal_number);
-  if (!server.drain(std::chrono::seconds(5))) log_message("exiting with unanswered calls");
+  if (!server.drain(std::chrono::seconds(5))) std::cerr << "exiting before the drain has finished\n";
 }
 
-// A service is declared first, so that it is destroyed after the threads that run it have ended.
 void run_shard(const Arguments& arguments) {
   const sigset_t signals = block_exit_signals();
-  ShardOptions options{.journal_path = arguments.journal_path,
-                       .shard_index = arguments.shard_index,
-                       .shard_count = arguments.shard_count,
-                       .force_primary = arguments.force_primary};
-  if (!arguments.primary_address.empty()) options.primary = crpc::Address::resolve(arguments.primary_address);
-  if (!arguments.standby_address.empty()) options.standby = crpc::Address::resolve(arguments.standby_address);
-  std::optional<Shard> shard;
-  crpc::Client client(make_client_options(arguments, arguments.key_path));
-  crpc::Server server(make_server_options(arguments, get_shard_service_name(arguments.shard_index)));
-  shard.emplace(server, client, options);
-  serve_until_signal(server, signals);
+  Shard shard({.server = make_server_options(arguments, arguments.service),
+               .store = crpc::replication::open_store(arguments.store, {}),
+               .data_directory = arguments.data_directory,
+               .operator_identities = {"operator"}});
+  drain_after_signal(shard.replica, signals);
 }
 
 void run_gateway(const Arguments& arguments) {
   const sigset_t signals = block_exit_signals();
-  std::vector<crpc::Address> shard_addresses(arguments.shard_addresses.size());
-  std::ranges::transform(arguments.shard_addresses, shard_addresses.begin(), crpc::Address::resolve);
-  std::optional<Gateway> gateway;
+  std::optional<Gateway> gateway;  // First, so that it is destroyed after the threads that run it have ended.
   crpc::Client client(make_client_options(arguments, arguments.shard_key_path));
   crpc::Server server(make_server_options(arguments, kGatewayServiceName));
-  gateway.emplace(
-      server, client, shard_addresses,
-      arguments.receipt_directory.empty() ? "receipts-" + arguments.address : arguments.receipt_directory,
-      arguments.accepts_journals);
-  serve_until_signal(server, signals);
+  gateway.emplace(server, crpc::replication::ShardedSession(client, arguments.seeds, arguments.service));
+  server.start();
+  drain_after_signal(server, signals);
 }
 
 /// Unlike operator>>, this rejects "2.50", and "-1" for an unsigned type.
@@ -133,8 +104,8 @@ Integer read_integer(std::istream& fields, const std::string& name) {
 
 void run_frontend(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
-  const crpc::Session session = crpc::make_retrying_session(
-      client.open_session(arguments.address, {.service_name = kGatewayServiceName}));
+  const crpc::Session session = crpc::make_retrying_session(client.open_session(
+      crpc::replication::resolve_seeds(arguments.address), {.service_name = kGatewayServiceName}));
   for (std::string line; std::getline(std::cin >> std::ws, line);) {
     std::istringstream fields(line);
     TransferRequest transfer;
@@ -153,62 +124,24 @@ void run_frontend(const Arguments& arguments) {
   }
 }
 
-/// Promotes a standby and points the gateway at it. It may be repeated after an error.
-void run_promotion(const Arguments& arguments) {
+/// Without journals, the initial state is empty.
+void run_import(const Arguments& arguments) {
+  const std::vector<Step> steps =
+      arguments.import.journal_paths.empty() ? std::vector<Step>() : merge_journals(arguments.import);
   crpc::Client client(make_client_options(arguments, arguments.key_path));
-  const crpc::CallOptions options{.timeout = std::chrono::seconds(30)};
-  const crpc::Session standby =
-      client.open_session(arguments.address, {.service_name = get_shard_service_name(arguments.shard_index)});
-  // An unanswered promotion keeps the primary from continuing alone, so none begins for a dead standby.
-  const auto token = ShardClient(standby).get_promotion_token_blocking({}, options);
-  // A standby of the first release has no tokens, and ignores the gateway's receipt.
-  if (token.status == crpc::Status::kUnknownMethod)
-    throw crpc::Error(
-        "nothing is promoted, because the standby cannot check that it has all confirmed transfers; "
-        "upgrade it, and restart the primary, or the process with the newest journal with --force-primary");
-  if (!token.is_ok())
-    throw crpc::Error("nothing is promoted, because the standby failed: " + token.error_message);
-
-  ShardAddress request;
-  request.set_shard_index(arguments.shard_index);
-  request.set_address(arguments.address);
-  const GatewayClient gateway(
-      client.open_session(arguments.gateway_address, {.service_name = kGatewayServiceName}));
-  const auto receipt = gateway.get_latest_receipt_blocking(request, options);
-  if (!receipt.is_ok())
-    throw crpc::Error("nothing is promoted, because the gateway failed: " + receipt.error_message);
-
-  Receipt standby_request = receipt.get_response();
-  standby_request.set_promotion_token(token.get_response().promotion_token());
-  const auto result = ShardClient(standby).promote_standby_blocking(standby_request, options);
-  if (result.execution == crpc::Execution::kUnknown)
-    throw crpc::Error("the standby may be promoted; repeat this command: " + result.error_message);
-  if (result.is_ok()) {
-    const auto move = gateway.move_shard_blocking(request, options);
-    if (!move.is_ok())
-      throw crpc::Error("the standby is promoted, but the gateway failed: " + move.error_message);
-  }
-
-  Promotion promotion;
-  promotion.set_shard_index(arguments.shard_index);
-  promotion.set_promotion_id(receipt.get_response().promotion_id());
-  // If this fails, the promotion stays pending, which loses nothing.
-  std::ignore = gateway.finish_promotion_blocking(promotion, options);
-  if (!result.is_ok()) throw crpc::Error(result.error_message);
+  initialize_shards({client, arguments.address, arguments.service}, steps);
 }
 
-/// Reads a shard's total, and shows that its key cannot debit.
 void run_analytics(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
-  // The attempts outlast ShardOptions::start_delay, and the gateway's first call after it.
-  const ShardClient shard(crpc::make_retrying_session(
-      client.open_session(arguments.address, crpc::kUnnamedSession), {.max_attempts = 16}));
-  const crpc::CallOptions options{.timeout = std::chrono::seconds(30)};
-  const auto total = shard.get_total_blocking({}, options);
-  if (!total.is_ok()) throw crpc::Error(total.error_message);
-  const auto debit = shard.debit_account_blocking({}, options);
-  std::cout << "total: " << total.get_response().amount() << "\ndebit: " << to_string(debit.status) << ", "
-            << to_string(debit.execution) << '\n';
+  const crpc::replication::ShardedSession shards(client, arguments.address, arguments.service);
+  for (std::uint32_t index = 0; index < shards.get_shard_count(); ++index) {
+    const auto total =
+        ShardClient(shards.get_shard(index)).get_total_blocking({}, {.timeout = std::chrono::seconds(30)});
+    if (!total.is_ok())
+      throw crpc::Error("shard " + std::to_string(index) + " failed: " + total.error_message);
+    std::cout << "shard " << index << ": " << total.get_response().amount() << '\n';
+  }
   flush_output();
 }
 
@@ -216,10 +149,9 @@ void run_analytics(const Arguments& arguments) {
 }  // namespace payments
 
 int main(int argc, char** argv) {
-  if (!payments::protect_standard_descriptors()) {
-    payments::log_message("cannot open /dev/null");
-    return 1;
-  }
+  // A write to a broken pipe, or beyond the file size limit, then fails and does not end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   payments::Arguments arguments;
   CLI::App app("One process of the payments example.");
   app.require_subcommand(1);
@@ -227,42 +159,38 @@ int main(int argc, char** argv) {
                             void (*run_role)(const payments::Arguments&)) {
     CLI::App* role =
         app.add_subcommand(name, description)->callback([&arguments, run_role] { run_role(arguments); });
-    role->add_option("address", arguments.address, "The address to serve or to call")->required();
+    role->add_option("address", arguments.address, "The address to serve, or the addresses to call")
+        ->required();
     role->add_option("--key-file", arguments.key_path, "The keys to accept or to call with")->required();
+    role->add_option("--service", arguments.service, "The shards' service")->capture_default_str();
     role->add_option("--faults", arguments.faults, "Injected faults, such as loss=0.05");
     return role;
   };
-  CLI::App* shard = add_role("shard", "Hold balances", payments::run_shard);
-  shard->add_option("--index", arguments.shard_index, "The position in the gateway's --shards")->required();
-  shard->add_option("--shard-count", arguments.shard_count,
-                    "The number of shards; required once for a journal of the first release");
-  shard->add_option("--journal", arguments.journal_path)->required();
-  CLI::Option* standby_of =
-      shard->add_option("--standby-of", arguments.primary_address, "The address of the primary");
-  shard->add_option("--replicate-to", arguments.standby_address, "The address of this primary's standby")
-      ->excludes(standby_of);
-  shard
-      ->add_flag("--force-primary", arguments.force_primary,
-                 "Serve this journal, although it may lack confirmed transfers")
-      ->excludes(standby_of);
+  CLI::App* shard = add_role("shard", "Run one replica of a shard", payments::run_shard);
+  shard->add_option("--store", arguments.store, "file:DIRECTORY or etcd:HOST:PORT,...")->required();
+  shard->add_option("--data-directory", arguments.data_directory)
+      ->required()
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
   CLI::App* gateway = add_role("gateway", "Transfer funds between shards", payments::run_gateway);
   gateway->add_option("--shard-key-file", arguments.shard_key_path)->required();
-  gateway->add_option("--shards", arguments.shard_addresses)->required();
-  gateway->add_option("--receipt-directory", arguments.receipt_directory,
-                      "Holds each shard's latest receipt; receipts-ADDRESS by default");
-  gateway->add_flag("--accept-journals", arguments.accepts_journals,
-                    "Use shards without a stored receipt if their journals match each other");
-  add_role("frontend", "Submit the transfers on standard input to the gateway", payments::run_frontend);
-  CLI::App* promote = add_role("promote", "Make a standby the primary", payments::run_promotion);
-  promote->add_option("--index", arguments.shard_index)->required();
-  promote->add_option("--gateway", arguments.gateway_address)->required();
-  add_role("analytics", "Read a shard's total", payments::run_analytics);
+  gateway->add_option("--cluster", arguments.seeds, "The addresses of any replicas")->required();
+  add_role("frontend", "Submit the transfers on standard input to a gateway", payments::run_frontend);
+  add_role("analytics", "Print each shard's total", payments::run_analytics);
+  add_role("initialize", "Start a new service with balances of zero", payments::run_import);
+  CLI::App* import =
+      add_role("import", "Start a new service from the journals of an earlier release", payments::run_import);
+  import->add_option("--journals", arguments.import.journal_paths, "That of each shard, by index")
+      ->required();
+  import->add_option("--receipt-directory", arguments.import.receipt_directory, "That of the last gateway");
+  import->add_flag("--assume-complete", arguments.import.assumes_complete,
+                   "Accept journals that nothing proves complete");
+  import->add_flag("--accept-loss", arguments.import.accepts_loss, "Accept journals that lack steps");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {
-    payments::log_message(error.what());
+    std::cerr << error.what() << '\n';
     return 1;
   }
 }

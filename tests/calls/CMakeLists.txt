@@ -3,17 +3,12 @@ if(NOT CRPC_BUILD_PROGRAMS)
 endif()
 
 crpc_generate_stubs(store_stubs PROTOS protos/store/messages.proto protos/store/store.proto IMPORT_DIRECTORIES protos)
-crpc_add_test(calls_test store_stubs payments_services crpc::testing)
+crpc_add_test(calls_test store_stubs crpc::testing)
 # The loopback and simulation fixtures cannot share a translation unit.
 set_target_properties(calls_test PROPERTIES UNITY_BUILD OFF)
-set_property(SOURCE payments_upgrade_test.cc PROPERTY COMPILE_DEFINITIONS
-                                                      PAYMENTS_JOURNALS="${CMAKE_CURRENT_SOURCE_DIR}/payments_journals/")
 
 find_package(Python3 REQUIRED)
 add_test(NAME protoc_plugin COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/plugin_test.py
                                     $<TARGET_FILE:protobuf::protoc> $<TARGET_FILE:protoc-gen-crpc> ${CMAKE_CXX_COMPILER}
                                     "-I$<JOIN:$<TARGET_PROPERTY:protobuf::libprotobuf,INTERFACE_INCLUDE_DIRECTORIES>,;-I>"
                             COMMAND_EXPAND_LISTS)
-add_test(NAME example.payments COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/payments_test.py
-                                       $<TARGET_FILE:crpc-example-payments> $<TARGET_FILE:crpc_tool>
-                                       $<TARGET_FILE:crpc-ledger>)
