@@ -58,7 +58,7 @@ class Client {
   bool is_inherited() const;
 
   /// As Endpoint::set_credentials on every thread. Calls that are submitted after it has returned use the new
-  /// keys. It blocks until their connections are ready, for at most 0.5 s, also if a thread is blocked.
+  /// keys. It waits for a blocked thread for at most 0.5 s.
   void set_credentials(const Credentials& credentials);
 
   /// Runs `task(endpoint, thread_index)` on each endpoint thread in turn and rethrows its exception.

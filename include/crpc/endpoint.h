@@ -100,9 +100,9 @@ class Endpoint {
   /// would lose that outcome.
   bool is_drained_without_loss() const;
 
-  /// Replaces the keys. Connections under a key that is no longer listed drain, and clients reconnect
-  /// with their first key. Calls keep the old key until the new connection is ready, unless the names of the
-  /// keys change or only the server names them. Throws Error on a change between keys and insecure.
+  /// Replaces the keys, and keeps the connections. Later calls use the first key that their server has. An
+  /// incoming connection whose client has proven none of the keys runs no new call. Throws Error on a change
+  /// between keys and insecure.
   void set_credentials(const Credentials& credentials);
 
   /// Thread-safe.

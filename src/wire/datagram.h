@@ -28,8 +28,10 @@ enum class DatagramType : std::uint8_t {
   kWelcome = 0x02,
   kNotice = 0x03,
   kReset = 0x04,
-  kClientData = kProtocolVersion << 4,
-  kServerData = (kProtocolVersion << 4) | 1,
+  /// The same in every protocol version, so a server of another version that takes over an address sends
+  /// RESET.
+  kClientData = 0x20,
+  kServerData = 0x21,
 };
 
 struct ControlHeader {

@@ -285,12 +285,12 @@ TEST_F(AuditorTest, ReportsInvalidDatagrams) {
   using testing::HasSubstr;
   context.key_log_path = fmt::format("{}/key-log-{}", testing::TempDir(), getpid());
   DatagramAuditor datagram_auditor(context);
-  const std::string client_data = '\x30' + std::string(55, 0);
+  const std::string client_data = '\x20' + std::string(55, 0);
   datagram_auditor.audit_datagram(client_data);
   datagram_auditor.audit_datagram('\x02' + std::string(95, 0));
   std::ofstream(context.key_log_path) << fmt::format("{0:016} {0:032} {0:032}\n", 0);
   datagram_auditor.audit_datagram(client_data);
-  datagram_auditor.audit_datagram('\x30' + std::string(1472, 0));
+  datagram_auditor.audit_datagram('\x20' + std::string(1472, 0));
   EXPECT_THAT(context.findings.examples["invalid_datagram"],
               ElementsAre(HasSubstr("no WELCOME"), HasSubstr("tag is wrong"), HasSubstr("MTU")));
   std::filesystem::remove(context.key_log_path);

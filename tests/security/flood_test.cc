@@ -13,7 +13,7 @@ constexpr Limits kLimits{.max_unconfirmed_connections = 64};
 
 /// Returns 1 to 311 random bytes that start with a valid datagram type.
 std::string make_random_datagram(std::size_t index) {
-  constexpr std::string_view kTypes = "\x01\x02\x03\x04\x30\x31";
+  constexpr std::string_view kTypes = "\x01\x02\x03\x04\x20\x21";
   return kTypes[index % kTypes.size()] + make_payload(index % 311, index);
 }
 

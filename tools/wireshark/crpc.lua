@@ -2,7 +2,7 @@
 
 local crpc = Proto("crpc", "crpc")
 
-local HELLO, WELCOME, NOTICE, RESET, CLIENT_DATA, SERVER_DATA = 1, 2, 3, 4, 0x30, 0x31
+local HELLO, WELCOME, NOTICE, RESET, CLIENT_DATA, SERVER_DATA = 1, 2, 3, 4, 0x20, 0x21
 local PADDING = 0
 local HEADER_BYTES, TAG_BYTES, INSECURE_TAG_BYTES = 16, 16, 4
 local ENTRY_LENGTH_MODULUS = 4096
@@ -31,7 +31,7 @@ local VALUE_NAMES = {
   parameter_type = enumerate_names("1 key_exchange key_ids service_name retry_token"),
   refusal_reason = enumerate_names([[1 unknown_method deadline_expired cancelled request_too_large
     memory_limit deferred_call_limit draining key_retired overloaded handler_backlog transfer_backlog
-    allocation_failed]]),
+    allocation_failed response_memory_limit]]),
   status = enumerate_names([[ok timeout cancelled queue_full server_overloaded server_draining unavailable
     unknown_method request_too_large response_too_large handler_error session_reset server_restarted closed
     authentication_failed incompatible_peer would_deadlock invalid_message outcome_unknown resource_exhausted

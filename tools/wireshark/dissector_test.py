@@ -107,7 +107,7 @@ class DissectorTest(unittest.TestCase):
         self.record_load()
         numbers, ciphertexts, frame_types, versions, idle_timeouts = self.read_fields(
             "packet_number ciphertext frame_type max_version idle_timeout_ms", "crpc.type != 4")
-        data = [datagram for datagram in self.datagrams if datagram[0] >= 0x30]
+        data = [datagram for datagram in self.datagrams if datagram[0] >= 0x20]
         self.assertEqual(numbers, [str(int.from_bytes(datagram[11:16], "little")) for datagram in data])
         self.assertEqual([text[:16] for text in ciphertexts], [datagram[16:24].hex() for datagram in data])
         self.assertEqual((frame_types, set(versions), set(idle_timeouts)), ([], {"3"}, {"60000"}))
@@ -127,8 +127,8 @@ class DissectorTest(unittest.TestCase):
     def test_decodes_key_frames(self) -> None:
         header = bytes(15)
         proofs = b"".join(key_id.to_bytes(4, "little") + bytes(16) for key_id in (5, 6))
-        self.datagrams = [b"\x30" + header + bytes(10) + b"\x0f\x28\x00" + proofs + bytes(4),
-                          b"\x31" + header + bytes(24) + b"\x1f\x07" + bytes(4) + proofs[20:] + bytes(4)]
+        self.datagrams = [b"\x20" + header + bytes(10) + b"\x0f\x28\x00" + proofs + bytes(4),
+                          b"\x21" + header + bytes(24) + b"\x1f\x07" + bytes(4) + proofs[20:] + bytes(4)]
         fields = self.read_fields("malformed offered_key_id offer_packet_number key_id", "crpc",
                                   "-d", "udp.port==7400,crpc")
         self.assertEqual([[int(value, 0) for value in values] for values in fields], [[], [5, 6], [7], [6]])
@@ -140,7 +140,7 @@ class DissectorTest(unittest.TestCase):
         server.kill()
         server.wait()
         self.start_server()
-        stale_datagram = next(datagram for datagram in self.datagrams if datagram[0] == 0x30)
+        stale_datagram = next(datagram for datagram in self.datagrams if datagram[0] == 0x20)
         self.forwarder.sendto(stale_datagram, ("127.0.0.2", self.port))
         self.forward_until(lambda: len(self.datagrams) >= 1000)
         [welcome_incarnations] = self.read_fields("incarnation", 'crpc.type == "WELCOME"')
@@ -153,7 +153,7 @@ class DissectorTest(unittest.TestCase):
         longest = {datagram[0]: datagram for datagram in sorted(self.datagrams, key=len)}
         self.datagrams = [datagram[:size] for datagram in longest.values() for size in range(1, 97)]
         [types] = self.read_fields("type", "crpc.malformed", "-d", "udp.port==7400,crpc")
-        self.assertEqual(set(types), {"48", "49"})
+        self.assertEqual(set(types), {"32", "33"})
 
 
 if __name__ == "__main__":

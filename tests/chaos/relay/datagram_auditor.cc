@@ -3,7 +3,7 @@
 namespace chaos {
 namespace {
 
-enum DatagramType : char { kHello = 1, kWelcome, kNotice, kReset, kClientData = 0x30, kServerData };
+enum DatagramType : char { kHello = 1, kWelcome, kNotice, kReset, kClientData = 0x20, kServerData };
 
 constexpr std::size_t kMaxDatagramBytes = 1500 - 28;
 
