@@ -41,7 +41,7 @@ class Credentials {
   }
 
   /// Reads a key file. A line has a key of 64 hexadecimal digits and an optional name. `#` at the start of a
-  /// line or after whitespace starts a comment. Throws Error.
+  /// line or after whitespace starts a comment. Throws Error, also if any user can write the file.
   static Credentials load_file(const std::string& path);
 
   /// No authentication and no encryption; datagrams carry a CRC32C.

@@ -33,7 +33,9 @@ struct Codec {
   static_assert(
       sizeof(Message) == 0,
       "this message type needs a specialization of crpc::Codec: it is not trivially copyable, or it "
-      "may hold a pointer, a view such as std::string_view, or a union (see crpc::BytewiseCodec)");
+      "may hold a pointer, a view such as std::string_view, or a union. If it only is or contains a "
+      "class with a constructor or private members, and that class holds no pointer, add `template <> inline "
+      "constexpr bool crpc::kHasNoPointers<Class> = true;`");
 };
 
 /// Sends the object representation, so both peers need the same layout and byte order. Decoding checks only
@@ -57,8 +59,8 @@ struct BytewiseCodec {
   }
 };
 
-/// A trivially copyable type without pointers, views and unions. Its padding is sent as zeros; if the
-/// compiler cannot locate that, encoding does not compile.
+/// A trivially copyable type without pointers, views and unions; see also kHasNoPointers. Its padding is sent
+/// as zeros; if the compiler cannot locate that, encoding does not compile.
 template <detail::PlainMessage Message>
 struct Codec<Message> : BytewiseCodec<Message> {
   static void encode_message(const Message& message, std::span<std::byte> output) {

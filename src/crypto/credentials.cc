@@ -45,6 +45,14 @@ std::string_view trim_whitespace(std::string_view text) {
 std::string read_key_file(const std::string& path) {
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
   if (!file) throw_file_error("open", path, errno);
+  struct stat status {};
+  if (fstat(fileno(file.get()), &status) != 0) throw_file_error("inspect", path, errno);
+  if ((S_ISREG(status.st_mode) || S_ISFIFO(status.st_mode)) && (status.st_mode & S_IWOTH) != 0) {
+    throw Error(
+        fmt::format("key file '{}' has mode {:04o}, so any user can add a key to it; check its content, "
+                    "and remove that permission with chmod o-w",
+                    path, status.st_mode & ALLPERMS));
+  }
   std::string text(kMaxKeyFileBytes + 1, '\0');
   text.resize(std::fread(text.data(), 1, text.size(), file.get()));
   if (std::ferror(file.get()) != 0) throw_file_error("read", path, errno);

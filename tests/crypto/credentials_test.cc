@@ -70,6 +70,21 @@ TEST_F(KeyFileTest, SavesWithMode0600UnderAnyUmask) {
   }
 }
 
+TEST_F(KeyFileTest, RefusesAFileThatAnyUserCanWrite) {
+  write_file(kFirstKey);
+  for (const unsigned mode : {0400, 0644, 0664}) {
+    std::filesystem::permissions(path_, static_cast<std::filesystem::perms>(mode));
+    EXPECT_THAT(load_keys(), ElementsAre(kFirstKey)) << mode;
+  }
+  std::filesystem::create_symlink(path_, path_ + ".link");
+  EXPECT_EQ(Credentials::load_file(path_ + ".link").get_keys().size(), 1U);
+  std::filesystem::permissions(path_, std::filesystem::perms{0602});
+  expect_load_error(
+      "key file '{}' has mode 0602, so any user can add a key to it; check its content, and remove that "
+      "permission with chmod o-w");
+  EXPECT_THROW(Credentials::load_file(path_ + ".link"), Error);
+}
+
 TEST_F(KeyFileTest, ZeroKeyIsValidOnlyIfTextStatesIt) {
   EXPECT_THAT([&] { ClusterKey().save_file(path_); }, ThrowsMessage<Error>(HasSubstr("all zeros")));
   EXPECT_FALSE(std::filesystem::exists(path_));

@@ -1,6 +1,5 @@
 // Encodes the message types of generate_layouts.py, and compares the result with an independent encoding: the
 // same values, stored member by member into zeroed memory.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <limits>
@@ -17,6 +16,27 @@ using Nanoseconds = std::chrono::nanoseconds;
 struct Empty {};
 template <class Derived>
 struct EmptyBase {};
+struct Rate : Empty {
+  constexpr explicit Rate(double initial_value = 0) : value(initial_value) {}
+  double value;
+};
+
+/// Of generate_layouts.py.
+template <class Message>
+concept LayoutWithConstructor = !std::is_aggregate_v<Message> && requires {
+  Message::kHasBitField;
+};
+
+}  // namespace
+}  // namespace crpc::test
+
+template <>
+inline constexpr bool crpc::kHasNoPointers<crpc::test::Rate> = true;
+template <crpc::test::LayoutWithConstructor Message>
+inline constexpr bool crpc::kHasNoPointers<Message> = true;
+
+namespace crpc::test {
+namespace {
 
 /// Random bits or, with the seed 0, only ones.
 class BitSource {
@@ -185,10 +205,6 @@ TEST(LayoutTest, MembersThatCannotBeEnumeratedKeepTheirValues) {
 }
 
 TEST(LayoutTest, ClassWithAnEmptyBaseAndNoPaddingIsAccepted) {
-  struct Rate : Empty {
-    constexpr explicit Rate(double initial_value = 0) : value(initial_value) {}
-    double value;
-  };
   EXPECT_EQ(encode_and_decode(Rate(-0.25)).value, -0.25);
 }
 
@@ -198,15 +214,44 @@ struct ClassWithViews {
   std::string_view names[2];
 };
 
-TEST(KnownIssue, ClassWithAnArrayOfViewsNeedsACodec) {
-  constexpr bool kIsAccepted = detail::PlainMessage<ClassWithViews>;
-  // The defect of GCC 12, which later versions lack: std::bit_cast does not inspect the elements of arrays.
-  if constexpr (detail::HasValueMask<std::array<const char*, 2>>) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(kIsAccepted) << "its pointers would be sent",
-                            "its pointers would be sent");
-  } else {
-    EXPECT_FALSE(kIsAccepted);
-  }
+template <class First, class Second>
+struct Pair {
+  First first;
+  Second second;
+};
+
+/// Its constructor template ends the enumeration of the members of an aggregate.
+struct Code {
+  constexpr Code() = default;
+  template <class Number>
+  constexpr Code(Number number) : value(number) {}  // NOLINT(google-explicit-constructor)
+  std::int32_t value = 0;
+};
+
+TEST(LayoutTest, ClassWithAnArrayOfViewsNeedsACodec) {
+  EXPECT_FALSE(detail::PlainMessage<ClassWithViews>);
+  EXPECT_FALSE((detail::PlainMessage<Pair<int, ClassWithViews[2]>>));
+  EXPECT_FALSE(detail::PlainMessage<AfterLongArray<ClassWithViews>>);
+}
+
+TEST(LayoutTest, ViewsAfterAMemberThatEndsTheEnumerationNeedACodec) {
+  EXPECT_FALSE((detail::PlainMessage<Pair<Code, std::string_view[2]>>));
+  EXPECT_FALSE((detail::PlainMessage<Pair<char[2000], Pair<Code, std::string_view[2]>>>));
+  struct Flat {
+    char text[2000];
+    Code code;
+    std::string_view names[2];
+  };
+  EXPECT_FALSE(detail::PlainMessage<Flat>);
+}
+
+TEST(LayoutTest, ClassNeedsTheOptInUnlessItIsTooSmallForAPointer) {
+  struct DerivedRate : Rate {
+    constexpr DerivedRate() : Rate(1) {}
+  };
+  EXPECT_FALSE(detail::PlainMessage<DerivedRate>);
+  EXPECT_TRUE(detail::PlainMessage<Code>);
+  EXPECT_TRUE((detail::PlainMessage<Pair<Rate[2], std::chrono::system_clock::time_point>>));
 }
 
 }  // namespace

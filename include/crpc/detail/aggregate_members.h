@@ -88,4 +88,31 @@ constexpr bool has_further_members(std::index_sequence<kIndexes...> /*indexes*/)
   };
 }
 
+/// Whether check_braced_members reaches the end of `Aggregate`.
+template <class Aggregate, std::size_t... kIndexes>
+constexpr bool can_check_braced_members(std::index_sequence<kIndexes...> /*indexes*/) {
+  using Control = MemberInitializer<AnyMember>;
+  if constexpr (requires { Aggregate{{MemberInitializer<AnyMember, kIndexes>{}}..., Control{}}; }) {
+    return can_check_braced_members<Aggregate>(std::make_index_sequence<sizeof...(kIndexes) + 1>{});
+  } else {
+    constexpr bool kReachesEnd = requires { Aggregate{{MemberInitializer<AnyMember, kIndexes>{}}...}; };
+    constexpr bool kAcceptsList = requires { Aggregate{{MemberInitializer<AnyMember, kIndexes>{}}..., {}}; };
+    constexpr bool kAcceptsValue = requires {
+      Aggregate{{MemberInitializer<AnyMember, kIndexes>{}}..., {Control{}}};
+    };
+    return kReachesEnd && !kAcceptsList && !kAcceptsValue;
+  }
+}
+
+/// Whether check_members sees every member.
+template <class Aggregate>
+constexpr bool can_check_all_members() {
+  if constexpr (count_initializers<Aggregate>() == kMaxInitializerCount) {
+    return can_check_braced_members<Aggregate>(std::index_sequence<>{});
+  } else {
+    return accepts_initializers<Aggregate>(MemberIndexes<Aggregate>{}) &&
+           !has_further_members<Aggregate>(MemberIndexes<Aggregate>{});
+  }
+}
+
 }  // namespace crpc::detail
