@@ -1,4 +1,4 @@
-# Open: a slow lookup skips the address check
+# A slow lookup skips the address check
 
 **Found by** a model reviewer. The first guarantee had gained this case as an exception; the release behaves the same.
 
@@ -13,3 +13,5 @@ so one of the two must fail. The exception is deleted from the guarantee, and th
 against that promise, and a lookup that timed out still admitted the process.
 
 **Test.** `KnownIssueSlowLookupTest.NewProcessAtARemovedAddressGetsNoCall`.
+
+**Closed** by [required service names](required-names.md): DNS is now only a hint, and the guarantee is stated by service name.

@@ -1,4 +1,4 @@
-# Open: another shard at the address of a server without a service name
+# Another shard at the address of a server without a service name
 
 **Found by** a model tester, in the documented limits. If servers share a key and have no service names, calls run on another shard that takes over the dialled address. That needs
 a literal address, or a DNS record that is still stale after the new process has answered, or an on-path party that acts as NAT in both directions.
@@ -21,3 +21,5 @@ Only the application knows which data a process holds. It states that with `serv
 [a failed lookup](bug-failed-lookup.md), [a newer lookup](bug-new-session-old-lookup.md) and [an old redirect](bug-redirect-without-expiry.md).
 
 **Test.** `KnownIssueUnnamedServerTest.OtherShardAtTheDialledAddressGetsNoCall`, an expected failure.
+
+**Closed** by [required service names](required-names.md): servers and sessions need a service name.

@@ -113,13 +113,7 @@ std::shared_ptr<SessionBackend> EndpointSession::follow_redirect(const Address& 
                                                                  const AttemptStart& attempt_start) {
   EventLoop* const loop = get_loop();
   if (loop == nullptr || is_pinned || is_closed || peer->resolver) return nullptr;
-  if (!redirected_session_) {
-    SessionOptions redirected_options = options;
-    const std::string& service_name = peer->verifier.get_service_name();
-    redirected_options.service_name =
-        service_name.empty() ? ServiceName::make_unnamed() : ServiceName(service_name);
-    redirected_session_ = loop->open_session(peer->routes.get_name(), redirected_options, true);
-  }
+  if (!redirected_session_) redirected_session_ = loop->open_session(peer->routes.get_name(), options, true);
   loop->get_client().get_connections().apply_redirect(
       *static_cast<EndpointSession&>(*redirected_session_).peer, address, attempt_start, loop->get_time());
   return redirected_session_;

@@ -21,11 +21,11 @@ class VirtualResolver final : public Resolver {
   TimePoint get_time() const override { return scheduler_ != nullptr ? scheduler_->get_time() : TimePoint{}; }
 
   void start_lookup(const std::string& name, const Callback& callback) override {
-    if (scheduler_ == nullptr) return callback({}, "the simulation has ended");
+    if (scheduler_ == nullptr) return callback({});
     ++lookup_count_;
     scheduler_->schedule_task(add_saturating(get_time(), latency),
-                              [this, name, addresses = records[name], callback] {
-                                callback(addresses, addresses.empty() ? name + " has no DNS record" : "");
+                              [this, addresses = records[name], callback] {
+                                callback(addresses);
                                 scheduler_->invalidate_due_times();
                               });
   }

@@ -43,8 +43,8 @@ class SystemResolver final : public detail::Resolver {
     try {
       // getaddrinfo cannot be cancelled, so no destructor waits for the thread.
       detail::start_thread("crpc-resolver", [name, callback] { run_lookup(name, callback); }).detach();
-    } catch (const std::exception& error) {
-      callback({}, error.what());
+    } catch (const std::exception&) {
+      callback({});
     }
   }
 
@@ -54,10 +54,10 @@ class SystemResolver final : public detail::Resolver {
     std::vector<Address> addresses;
     try {
       addresses = Address::resolve_all(name);
-    } catch (const std::exception& error) {
-      return callback({}, error.what());
+    } catch (const std::exception&) {
+      return callback({});
     }
-    callback(std::move(addresses), {});
+    callback(std::move(addresses));
   }
 };
 

@@ -121,6 +121,7 @@ TEST_F(RedirectTest, CycleEndsAtMaxAttempts) {
 TEST_F(RedirectTest, ServerOfAnotherServiceGetsNoCall) {
   restart_replica(0, "a");
   restart_replica(1, "b");
+  open_retrying_session({}, {.service_name = "a"});
   primary_index = 1;
   EXPECT_EQ(run_call(kCustom, "").execution, Execution::kNotExecuted);
   EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 0U);
@@ -241,19 +242,6 @@ TEST_F(RedirectTest, LateTargetIsReachedAfterTheRedirectingServerExits) {
   move_to_replica(1);
 }
 
-TEST_F(RedirectTest, TargetThatRefusedTheConnectionConfirmsNoLaterProcess) {
-  open_retrying_session({.max_attempts = 1});
-  replicas[1]->get_endpoint().start_drain();
-  primary_index = 1;
-  EXPECT_EQ(run_call(kCustom, "").status, Status::kRedirected);
-  replicas[0]->crash();
-  simulation.run_for(100s);
-  restart_replica(0);
-  restart_replica(1);
-  move_to_replica(0);
-  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 0U);
-}
-
 TEST_F(RedirectTest, ReleasedSessionStopsConnectingToASilentTarget) {
   open_retrying_session({.max_attempts = 1});
   redirect_to_stopped_replica();
@@ -265,23 +253,17 @@ TEST_F(RedirectTest, ReleasedSessionStopsConnectingToASilentTarget) {
   EXPECT_EQ(get_client_statistics().datagrams_sent, datagram_count);
 }
 
-TEST_F(RedirectTest, HostNameSessionWithoutAServiceNameCallsNoLateUnlistedProcess) {
-  open_host_session({.max_attempts = 1});
-  redirect_to_stopped_replica();
-  restart_replica(1);
-  EXPECT_EQ(run_call(kCustom, "", {.timeout = 2s}).execution, Execution::kNotExecuted);
-  simulation.set_dns_record("a.test:7400", {replicas[1]->get_address()});
-  EXPECT_THAT(run_call(kCustom, "", {.timeout = 20s}), HasResponse("1"));
-}
-
-TEST_F(RedirectTest, RedirectWithoutAServiceNameConfirmsNoLaterProcess) {
+TEST_F(RedirectTest, LaterProcessOfAnotherServiceAtTheTargetGetsNoCall) {
+  restart_replica(0, "a");
   for (const bool is_target_running : {true, false}) {
-    open_retrying_session({.max_attempts = 1}, {.connection_index = is_target_running ? 1U : 0U});
+    restart_replica(1, "a");
+    open_retrying_session({.max_attempts = 1},
+                          {.service_name = "a", .connection_index = is_target_running ? 1U : 0U});
     if (!is_target_running) replicas[1]->crash();
     primary_index = 1;
     EXPECT_EQ(run_call(kCustom, "").status, Status::kRedirected);
     simulation.run_for(100s);
-    restart_replica(1);
+    restart_replica(1, "b");
     move_to_replica(0);
     EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 0U);
   }

@@ -162,6 +162,7 @@ TEST_P(KernelAddress, AddressThatLeftItsNameGetsNoNewConnection) {
 }
 
 TEST_P(KernelAddress, ShardThatTakesOverTheAddressOfANameGetsNoCall) {
+  service_name = "a";
   add_addresses(kServer, "left", 3, 3);
   Server& old_server = start_server();
   set_host_name({get_ip(3, 2)});
@@ -169,7 +170,9 @@ TEST_P(KernelAddress, ShardThatTakesOverTheAddressOfANameGetsNoCall) {
   expect_calls_to_succeed();
   old_server.stop();
   set_host_name({get_ip(3, 3)});
+  service_name = "b";
   const Server& other_shard = start_server();
+  service_name = "a";
   start_server(get_address(3, 3));
   expect_recovery();
   EXPECT_EQ(other_shard.get_statistics().handlers_run, 0U);

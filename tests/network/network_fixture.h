@@ -127,12 +127,12 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
 
   Server& start_server(const std::string& listen = get_address(3, 2), std::size_t thread_count = 2) {
     hosts_[kServer].enter_namespace();
-    Server& server = *servers_.emplace_back(
-        std::make_unique<Server>(ServerOptions{.listen = listen,
-                                               .thread_count = thread_count,
-                                               .credentials = key_,
-                                               .tuning = tuning,
-                                               .service_name = ServiceName::make_unnamed()}));
+    Server& server =
+        *servers_.emplace_back(std::make_unique<Server>(ServerOptions{.listen = listen,
+                                                                      .thread_count = thread_count,
+                                                                      .credentials = key_,
+                                                                      .tuning = tuning,
+                                                                      .service_name = service_name}));
     server.register_method(kEcho, [this](ServerCall call) {
       const std::scoped_lock lock(mutex_);
       ++execution_counts_[std::string(as_text(call.request().first(kIdBytes)))];
@@ -207,7 +207,7 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
   }
 
   void open_session(const std::string& address = get_address(3, 2)) {
-    session = client->open_session(address, kUnnamedSession);
+    session = client->open_session(address, {.service_name = service_name});
   }
   /// Replaces `client`, and returns the previous one.
   std::unique_ptr<Endpoint> replace_client() {
@@ -221,6 +221,8 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
   Session session;
   /// Applies to start_server and replace_client.
   Tuning tuning;
+  /// Applies to start_server and open_session.
+  ServiceName service_name = ServiceName::make_unnamed();
 
  private:
   static constexpr std::size_t kIdBytes = 8;

@@ -9,9 +9,9 @@ namespace {
 using HostNameTest = NamingTest;
 
 TEST_F(HostNameTest, ShardsThatExchangeAddressesGetOnlyTheirOwnCalls) {
-  start_shard(first, "a");
+  start_shard(first, "a", Naming::kNamed);
   set_record(first);
-  open_host_session();
+  open_host_session({.service_name = "a"});
   // The outages end at every phase of the backoff of lookups.
   for (int index = 0; index < 12; ++index) {
     ASSERT_THAT(collect_shards(2s), ElementsAre("a")) << index;
@@ -20,32 +20,33 @@ TEST_F(HostNameTest, ShardsThatExchangeAddressesGetOnlyTheirOwnCalls) {
     collect_shards(index * index * 37ms);
     simulation.set_dns_latency(index % 3 * 200ms);
     set_record(index % 2 == 0 ? second : first);
-    start_shard(first, index % 2 == 0 ? "b" : "a");
-    start_shard(second, index % 2 == 0 ? "a" : "b");
+    start_shard(first, index % 2 == 0 ? "b" : "a", Naming::kNamed);
+    start_shard(second, index % 2 == 0 ? "a" : "b", Naming::kNamed);
   }
 }
 
-TEST_F(HostNameTest, FirstCallUsesNoOutdatedLookup) {
+TEST_F(HostNameTest, FirstCallLeavesAnOutdatedAddress) {
   set_record(first);
-  open_host_session();
-  start_shard(first, "b");
-  start_shard(second, "a");
+  open_host_session({.service_name = "a"});
+  start_shard(first, "b", Naming::kNamed);
+  start_shard(second, "a", Naming::kNamed);
   set_record(second);
   EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
 }
 
-TEST_F(HostNameTest, LookupFromBeforeTheServersAnswerVerifiesNothing) {
+TEST_F(HostNameTest, SlowLookupOfAnOutdatedRecordMisroutesNoCall) {
   set_record(first);
   simulation.set_dns_latency(300ms);
   first.crash();
-  open_host_session();
+  open_host_session({.service_name = "a"});
   simulation.run_for(1s);
   const TrackedCall& call = submit_call(kCustom, "");
   simulation.run_for(100ms);
   set_record(second);
-  start_shard(first, "b");
-  start_shard(second, "a");
-  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+  start_shard(first, "b", Naming::kNamed);
+  start_shard(second, "a", Naming::kNamed);
+  EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kWrongService, R"("b")"));
+  EXPECT_THAT(collect_shards(1s), ElementsAre("a"));
 }
 
 TEST_F(HostNameTest, ConnectedSessionFollowsItsRecordAndFinishesItsCalls) {
@@ -105,14 +106,15 @@ TEST_F(HostNameTest, FailedLookupKeepsTheAddressesForTheFirstConnection) {
   EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
 }
 
-TEST_F(HostNameTest, HungResolverBlocksOnlyANewServerWithoutAServiceName) {
+TEST_F(HostNameTest, HungResolverDelaysNoCall) {
   start_shard(first, "a", Naming::kNamed);
   set_record(first);
   simulation.set_dns_latency(5s);
-  open_host_session();
-  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kTimeout, "check the resolver"));
-  open_host_session({.service_name = "a"});
-  EXPECT_THAT(run_call(kCustom, "", {.timeout = 300ms}), HasResponse("a"));
+  for (const SessionOptions& options : {kUnnamedSession, SessionOptions{.service_name = "a"}}) {
+    open_host_session(options);
+    simulation.run_for(1s);
+    EXPECT_THAT(run_call(kCustom, "", {.timeout = 1ms}), HasResponse("a"));
+  }
 }
 
 TEST_F(HostNameTest, OutageOfManyNamesCausesFewLookupsAndFlows) {
@@ -160,44 +162,38 @@ TEST_F(ServiceNameTest, SessionsToOneAddressKeepTheirOwnExpectations) {
   EXPECT_THAT(run_call(kCustom, ""), HasResponse("b"));
 }
 
-TEST_F(ServiceNameTest, SessionKeepsTheFirstNameAndALaterSessionMeetsTheNewOne) {
-  start_shard(first, "unnamed");
-  open_session(first.get_address());
-  EXPECT_THAT(collect_shards(100ms), ElementsAre("unnamed"));
-  start_shard(first, "a", Naming::kNamed);
-  EXPECT_THAT(collect_shards(100ms), ElementsAre("a"));
-  start_shard(first, "unnamed");
-  EXPECT_THAT(collect_shards(100ms), IsEmpty());
-  start_shard(first, "b", Naming::kNamed);
-  EXPECT_THAT(run_call(kCustom, ""),
-              match_refusal(Status::kWrongService, R"(first connected to the service "a")"));
-
-  const Session old_session = session;
-  open_session(first.get_address());
-  EXPECT_THAT(run_call(kCustom, ""), HasResponse("b"));
-  session = old_session;
-  EXPECT_EQ(run_call(kCustom, "").status, Status::kWrongService);
+TEST_F(ServiceNameTest, ServerAndSessionNeedANameOrTheOptOut) {
+  const auto throws_error = match_error("ServiceName::make_unnamed()");
+  EXPECT_THAT([&] { add_server({.service_name = ""}); }, throws_error);
+  EXPECT_THAT([&] { simulation.add_service([](Server&, Client&) { return nullptr; }, {}); }, throws_error);
+  EXPECT_THAT([&] { Server({.listen = "127.0.0.1:0", .credentials = key}); }, throws_error);
+  EXPECT_THAT([&] { Endpoint({.listen = "127.0.0.1:0", .credentials = key}); }, throws_error);
+  const Address address = first.get_address();
+  EXPECT_THAT([&] { client->get_endpoint().open_session(address, {.slot_count = 1}); }, throws_error);
+  EXPECT_THAT([&] { Client({.credentials = key}).open_session(address, {.service_name = ""}); },
+              throws_error);
 }
 
-TEST_F(ServiceNameTest, ReopenedSessionInheritsNoNameFromAnIdleSession) {
-  std::vector<Session> old_sessions;
-  for (testing::Node* node : {&first, &second}) {
-    start_shard(*node, "a", Naming::kNamed);
-    set_record(*node);
-    open_host_session();
-    ASSERT_THAT(run_call(kCustom, ""), HasResponse("a"));
-    old_sessions.push_back(session);
+TEST_F(ServiceNameTest, UnnamedSessionCallsAnyServerAndUnnamedServerRunsNoNamedCall) {
+  open_session(first.get_address(), kUnnamedSession);
+  for (const char* shard : {"a", "b"}) {
+    start_shard(first, shard, Naming::kNamed);
+    EXPECT_THAT(collect_shards(100ms), ElementsAre(shard));
   }
-  testing::Node& third = add_server();
-  start_shard(third, "b", Naming::kNamed);
-  set_record(third);
-  simulation.run_for(20s);
-  ASSERT_EQ(run_call(kCustom, "").status, Status::kWrongService);
+  start_shard(first, "a", Naming::kUnnamed);
+  EXPECT_THAT(collect_shards(100ms), ElementsAre("a"));
+  open_session(first.get_address(), {.service_name = "a"});
+  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kWrongService, "states no service name"));
+}
 
-  open_host_session();
-  EXPECT_THAT(run_call(kCustom, ""), HasResponse("b"));
-  session = old_sessions.front();
-  EXPECT_EQ(run_call(kCustom, "").status, Status::kWrongService);
+TEST_F(ServiceNameTest, OtherShardAtTheDialledAddressGetsNoCall) {
+  start_shard(first, "a", Naming::kNamed);
+  session = client->open_session(first);
+  ASSERT_THAT(collect_shards(100ms), ElementsAre("a"));
+  start_shard(first, "b", Naming::kNamed);
+  EXPECT_THAT(collect_shards(1s), IsEmpty());
+  EXPECT_EQ(calls.back().completions.at(0).status, Status::kWrongService);
+  EXPECT_EQ(first.get_endpoint().get_statistics().handlers_run, 0U);
 }
 
 TEST_F(ServiceNameTest, FirstCallAfterAnIdlePeriodUsesTheCorrectedRecord) {
@@ -217,7 +213,7 @@ TEST_F(ServiceNameTest, FirstCallAfterAnIdlePeriodUsesTheCorrectedRecord) {
 TEST_F(ServiceNameTest, StaleRecordRunsNothingAndItsCorrectionIsFollowed) {
   start_shard(first, "a", Naming::kNamed);
   set_record(first);
-  open_host_session();
+  open_host_session({.service_name = "a"});
   connect_session();
   start_shard(first, "b", Naming::kNamed);
   start_shard(second, "a", Naming::kNamed);
@@ -261,7 +257,7 @@ TEST_F(ServiceNameTest, ChangedNameInAWelcomeFailsAuthentication) {
 TEST_F(ServiceNameTest, NoAnswerIsLargerThanItsHelloAndPaddingCostsOneRoundTrip) {
   const std::string long_name(64, 'b');
   start_shard(first, long_name, Naming::kNamed);
-  for (const char* expected_name : {"", "a"}) {
+  for (const ServiceName& expected_name : {ServiceName::make_unnamed(), ServiceName("a")}) {
     datagrams.clear();
     open_session(first.get_address(), {.service_name = expected_name});
     const CallResult result = run_call(kCustom, "", {.timeout = 200us});

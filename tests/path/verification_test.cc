@@ -10,16 +10,16 @@ namespace {
 class VerificationTest : public NamingTest {
  public:
   /// Connects `session` by host name to the shard "a" on `first`.
-  void connect_host_session(Naming naming = Naming::kUnnamed) {
-    start_shard(first, "a", naming);
+  void connect_host_session() {
+    start_shard(first, "a", Naming::kNamed);
     set_record(first);
-    open_host_session();
+    open_host_session({.service_name = "a"});
     connect_session();
   }
 
   void exchange_shards() {
-    start_shard(first, "b");
-    start_shard(second, "a");
+    start_shard(first, "b", Naming::kNamed);
+    start_shard(second, "a", Naming::kNamed);
   }
 };
 
@@ -28,41 +28,12 @@ TEST_F(VerificationTest, FailedLookupConfirmsNoNewServer) {
   simulation.set_dns_record(kHostName, {});
   exchange_shards();
   EXPECT_THAT(collect_shards(3s), IsEmpty());
-  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kTimeout, "a.test:7400 has no DNS record"));
+  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kWrongService, R"(states the service "b")"));
   EXPECT_EQ(first.get_endpoint().get_statistics().handlers_run, 0U);
 }
 
-TEST_F(VerificationTest, WaitingCallRunsOnceALookupSucceeds) {
-  connect_host_session();
-  for (const Duration outage_duration : {50ms, 3000ms, 60000ms}) {
-    simulation.set_dns_record(kHostName, {});
-    start_shard(first, "a");
-    run_call(kCustom, "", {.timeout = 20ms});  // Detects the restart.
-    const std::uint64_t lookup_count = simulation.get_statistics().dns_lookups;
-    const TrackedCall& call = submit_call(kCustom, "", {.timeout = outage_duration + 1100ms});
-    simulation.run_for(outage_duration);
-    EXPECT_THAT(call.completions, IsEmpty());
-    EXPECT_LE(simulation.get_statistics().dns_lookups - lookup_count, 15U + outage_duration / 1s);
-    set_record(first);
-    EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
-  }
-}
-
-TEST_F(VerificationTest, FailedLookupIsRepeatedOnlyWhileCallsWait) {
-  connect_host_session();
-  simulation.set_dns_record(kHostName, {});
-  start_shard(first, "a");
-  collect_shards(1s);
-  simulation.run_for(2s);
-  const std::uint64_t lookup_count = simulation.get_statistics().dns_lookups;
-  simulation.run_for(100s);
-  EXPECT_LE(simulation.get_statistics().dns_lookups - lookup_count, 20U);
-  set_record(first);
-  EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
-}
-
 TEST_F(VerificationTest, ServiceNameConfirmsANewServerAfterAFailedLookup) {
-  connect_host_session(Naming::kNamed);
+  connect_host_session();
   simulation.set_dns_record(kHostName, {});
   start_shard(first, "a", Naming::kNamed);
   run_call(kCustom, "");  // Detects the restart.
@@ -77,41 +48,23 @@ TEST_F(VerificationTest, HungLookupNeitherBlocksNorOverridesALaterOne) {
   simulation.set_dns_latency(1ms);
   exchange_shards();
   set_record(second);
-  run_call(kCustom, "");  // Detects the restart.
-  EXPECT_THAT(run_call(kCustom, "", {.timeout = 2s}), HasResponse("a"));
-  simulation.run_for(70s);
-  EXPECT_EQ(get_client_statistics().route_changes, 1U);
-}
-
-TEST_F(VerificationTest, HandshakeIsRepeatedIfItsKeyIsDroppedDuringTheLookup) {
-  start_shard(first, "a");
-  set_record(first);
-  open_host_session();
-  simulation.set_dns_latency(500ms);
-  const TrackedCall& call = submit_call(kCustom, "");
-  simulation.run_for(100ms);
-  for (testing::Node* node : {&first, client}) node->set_credentials(other_key);
-  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
-}
-
-TEST_F(VerificationTest, NextDeadlinePollsTheLookupForALoopThatIsNotWoken) {
-  set_record(first);
-  open_host_session();
-  simulation.set_dns_latency(500ms);
-  submit_call(kEcho, "");
-  simulation.run_for(4ms);
-  EXPECT_LE(client->get_endpoint().get_next_deadline(), simulation.get_time() + 1ms);
+  EXPECT_THAT(collect_shards(2s), ElementsAre("a"));
+  const std::uint64_t failure_count = get_client_statistics().calls_failed;
+  EXPECT_THAT(collect_shards(70s), ElementsAre("a"));
+  EXPECT_EQ(get_client_statistics().calls_failed, failure_count);
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
 }
 
 TEST_F(VerificationTest, NewSessionUsesItsOwnLookup) {
   connect_host_session();
   const Session old_session = session;
-  start_shard(second, "new");
+  start_shard(second, "a", Naming::kNamed);
   set_record(second);
-  open_host_session();
-  EXPECT_THAT(run_call(kCustom, ""), HasResponse("new"));
-  open_host_session();
-  EXPECT_THAT(run_call(kCustom, ""), HasResponse("new"));
+  for (int count = 0; count < 2; ++count) {
+    open_host_session({.service_name = "a"});
+    EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
+  }
+  EXPECT_EQ(second.get_endpoint().get_statistics().handlers_run, 2U);
   EXPECT_EQ(second.get_endpoint().get_statistics().server_connections, 1U);
 }
 
@@ -188,23 +141,17 @@ TEST_F(VerificationTest, CallsFailAsDrainingIfNoOtherAddressAnswers) {
   EXPECT_LT(simulation.get_time() - start_time, 300ms);
 }
 
-using KnownIssueSlowLookupTest = VerificationTest;
-
-TEST_F(KnownIssueSlowLookupTest, NewProcessAtARemovedAddressGetsNoCall) {
-  const auto count_calls_at_removed_address = [this](Duration dns_latency) {
-    client = &add_client();
-    simulation.set_dns_latency(1ms);
-    connect_host_session(Naming::kNamed);
-    simulation.run_for(1s);
-    simulation.set_dns_latency(dns_latency);
-    set_record(second);
-    for (testing::Node* node : {&first, &second}) start_shard(*node, "a", Naming::kNamed);
-    EXPECT_THAT(collect_shards(std::max<Duration>(2s, 4 * dns_latency)), ElementsAre("a"));
-    return std::uint64_t{first.get_endpoint().get_statistics().handlers_run};
-  };
-  EXPECT_EQ(count_calls_at_removed_address(240ms), 0U);
-  const std::uint64_t call_count = count_calls_at_removed_address(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0U), "call_count");
+// DNS is a hint: any server with the session's name may run its calls.
+TEST_F(VerificationTest, SessionLeavesANewProcessAtARemovedAddressOnceTheLookupReturns) {
+  connect_host_session();
+  simulation.run_for(1s);
+  simulation.set_dns_latency(500ms);
+  set_record(second);
+  for (testing::Node* node : {&first, &second}) start_shard(*node, "a", Naming::kNamed);
+  EXPECT_THAT(collect_shards(600ms), ElementsAre("a"));
+  const std::uint64_t call_count = first.get_endpoint().get_statistics().handlers_run;
+  EXPECT_THAT(collect_shards(1s), ElementsAre("a"));
+  EXPECT_EQ(first.get_endpoint().get_statistics().handlers_run, call_count);
 }
 
 TEST_F(VerificationTest, RepeatedHellosForAnotherServiceCountAsOneHandshake) {
@@ -265,7 +212,7 @@ TEST_F(VerificationTest, SessionsThatEndBeforeTheLookupReachTheServer) {
   simulation.set_dns_latency(30ms);
   for (int index = 0; index < 20; ++index) {
     open_session(name, {.service_name = "a"});
-    EXPECT_EQ(run_call(kCustom, "", {.timeout = 20ms}).is_ok(), index > 0) << index;
+    EXPECT_TRUE(run_call(kCustom, "", {.timeout = 20ms}).is_ok()) << index;
     session = {};
     simulation.run_for(20ms);
   }
@@ -311,27 +258,6 @@ TEST_F(VerificationTest, CallsToManyShardsSucceedShortlyAfterAPartition) {
   EXPECT_EQ(failure_count, 0);
 }
 
-// No call outlasts the grace period that detaches a peer from its learned name.
-TEST_F(VerificationTest, SessionAfterAWrongServiceStartsAnew) {
-  const auto run_call_in_new_session = [this] {
-    open_host_session();
-    const Status status = run_call(kCustom, "", {.timeout = 100ms}).status;
-    session = {};
-    simulation.run_for(400ms);
-    return status;
-  };
-  start_shard(first, "a", Naming::kNamed);
-  set_record(first);
-  ASSERT_EQ(run_call_in_new_session(), Status::kOk);
-  first.pause();
-  ASSERT_EQ(run_call_in_new_session(), Status::kTimeout);
-  start_shard(first, "b", Naming::kNamed);
-  int refusal_count = 0;
-  for (int index = 0; index < 20; ++index)
-    refusal_count += run_call_in_new_session() == Status::kWrongService ? 1 : 0;
-  EXPECT_LE(refusal_count, 1);
-}
-
 using KnownIssueShortTimeoutTest = VerificationTest;
 
 TEST_F(KnownIssueShortTimeoutTest, CallsToASingleAddressLeaveADroppedFlow) {
@@ -367,20 +293,6 @@ TEST_F(KnownIssueShortTimeoutTest, SessionsPerCallToASingleAddressLeaveADroppedF
   EXPECT_GT(count_successes(true), 0);
   const int success_count = count_successes(false);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(success_count, 0), "success_count");
-}
-
-using KnownIssueUnnamedServerTest = VerificationTest;
-
-// The client receives the same datagrams as after a restart of "a":
-// journal/bug-unnamed-server-at-old-address.md.
-TEST_F(KnownIssueUnnamedServerTest, OtherShardAtTheDialledAddressGetsNoCall) {
-  start_shard(first, "a");
-  open_session(first.get_address());
-  ASSERT_THAT(collect_shards(100ms), ElementsAre("a"));
-  exchange_shards();
-  const std::set<std::string> shards = collect_shards(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shards.count("b"), 0U) << "calls ran on another shard",
-                          "calls ran on another shard");
 }
 
 }  // namespace

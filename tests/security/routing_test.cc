@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "core/simulation_fixture.h"
 
 namespace crpc::test {
@@ -63,17 +61,17 @@ TEST_F(RoutingTest, ConnectionDivertedToAnotherServerTimesOutWithExplanation) {
   EXPECT_EQ(execution_count, 0U);
 }
 
-using KnownIssueRoutingTest = RoutingTest;
-
-// The client cannot tell this from the NAT of EveryServerThreadIsReachableThroughDestinationNat.
-TEST_F(KnownIssueRoutingTest, ConnectionDivertedInBothDirectionsRunsNothingThere) {
-  start_nodes();
+// Only the service name tells this from the NAT of EveryServerThreadIsReachableThroughDestinationNat.
+TEST_F(RoutingTest, ConnectionDivertedInBothDirectionsRunsNothingThere) {
+  other_server.set_service_name("b");
+  other_server.restart();
+  start_nodes({.service_name = "a"});
   rewrite_datagrams(Original::kDropped, [&](RecordedDatagram& datagram) {
     if (datagram.destination == server->get_address()) datagram.destination = other_server.get_address();
     if (datagram.source == other_server.get_address()) datagram.source = server->get_address();
   });
-  run_call(kEcho, "a");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_misplaced_executions(), 0U), "count_misplaced_executions");
+  EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kWrongService, R"(states the service "b")"));
+  EXPECT_EQ(count_misplaced_executions(), 0U);
 }
 
 TEST_F(RoutingTest, ForgedSourceOfWelcomeDoesNotValidateAnotherServer) {

@@ -27,7 +27,7 @@ class RoutingScenario {
   SeedResult run_scenario() {
     start_nodes();
     open_sessions();
-    require_calls_to_succeed();  // A session without a service name meets the right one.
+    require_calls_to_succeed();
     const double fault_probability = random_.draw_value({0.03, 0.1, 0.3});
     for (std::size_t count = random_.draw_log_uniform(30, 300); count > 0; --count) {
       random_.draw_event(fault_probability) ? inject_fault() : submit_calls(random_.draw_element(sessions_));
@@ -37,7 +37,6 @@ class RoutingScenario {
     require_calls_to_succeed();
     for (testing::Node* client : clients_) client->crash();
     history_.check_calls_finished();
-    count_event("cluster", has_service_names_ ? "named" : "unnamed");
     return std::move(history_.result);
   }
 
@@ -83,7 +82,7 @@ class RoutingScenario {
       Replica& replica = replicas_[index] = {nullptr, index / 2, index % 2 == 0};
       testing::NodeOptions options = make_node_options("server");
       options.thread_count = random_.draw_uniform(1, 2);
-      if (has_service_names_) options.service_name = get_service_name(replica.shard);
+      options.service_name = get_service_name(replica.shard);
       const auto start_endpoint = [this, &replica](Endpoint& endpoint) {
         endpoint.register_method(kUpdateMethod, [this, &replica, &endpoint](ServerCall call) {
           handle_call(replica, endpoint, std::move(call));
@@ -101,8 +100,6 @@ class RoutingScenario {
 
   void handle_call(const Replica& replica, Endpoint& endpoint, ServerCall call) {
     if (!replica.is_primary) {
-      // Without service names, the address of a redirect could belong to another shard when it arrives.
-      if (!has_service_names_) return call.refuse("not the primary");
       count_event("action", "redirect");
       return call.redirect(find_peer(replica).node->get_address());
     }
@@ -119,8 +116,7 @@ class RoutingScenario {
       for (std::size_t index = 0; index < 2 * kShardCount; ++index) {
         const std::size_t shard = index % kShardCount;
         SessionOptions options{.slot_count = random_.draw_value<std::uint32_t>({1, 4, 32})};
-        options.service_name = ServiceName::make_unnamed();
-        if (has_service_names_ && random_.draw_event(0.5)) options.service_name = get_service_name(shard);
+        options.service_name = get_service_name(shard);
         const bool has_host_name = random_.draw_event(0.5);
         const bool is_retrying = random_.draw_event(0.6);
         history_.write_trace("session {}: shard={} host_name={} retrying={} slots={}", sessions_.size(),
@@ -193,9 +189,8 @@ class RoutingScenario {
     mutable_names_[shard].set_addresses(addresses);
   }
 
-  /// Only service names protect against a stale record or list.
   void publish_change(std::size_t shard) {
-    if (!has_service_names_ || random_.draw_event(0.3)) return publish_addresses(shard);
+    if (random_.draw_event(0.3)) return publish_addresses(shard);
     count_event("fault", "stale_dns");
     schedule_recovery([this, shard] { publish_addresses(shard); });
   }
@@ -206,7 +201,7 @@ class RoutingScenario {
 
   void restart_replica(const Replica& replica) {
     replica.node->crash();
-    if (has_service_names_) replica.node->set_service_name(get_service_name(replica.shard));
+    replica.node->set_service_name(get_service_name(replica.shard));
     schedule_recovery([node = replica.node] {
       if (!node->is_running()) node->start();
     });
@@ -278,7 +273,6 @@ class RoutingScenario {
   }
 
   Random random_;
-  const bool has_service_names_ = random_.draw_event(0.6);
   const Duration latency_ = random_.draw_duration(10us, 2ms);
   testing::Simulation simulation_;
   RoutingHistory history_;

@@ -60,7 +60,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   bool has_recent_ack(TimePoint now) const;
 
   Handshake& get_handshake() { return handshake_; }
-  bool is_awaiting_answer() const { return state_ == State::kConnecting && !handshake_.has_held_welcome(); }
+  bool is_awaiting_answer() const { return state_ == State::kConnecting; }
   /// The server of the handshake is another service. If `fails_calls`, the queued calls get that error.
   void handle_wrong_service(bool fails_calls, TimePoint now);
   /// Retires the connection if its peer has changed to another route.

@@ -35,8 +35,7 @@ bool ClientConnection::is_searching_other_address() const {
 }
 
 void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
-  const bool awaits_target = peer_.routes.is_redirect_target_unidentified() && peer_.get_session_count() > 0;
-  const bool is_needed = peer_.queued_count > 0 || awaits_target;
+  const bool is_needed = peer_.queued_count > 0;
   // A new call starts another handshake, so that it does not wait for the backoff of this one.
   if (is_needed ? is_search_only_ : !is_searching_other_address()) return set_state(State::kClosed);
   is_search_only_ = !is_needed;

@@ -60,7 +60,7 @@ Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::s
                                           std::uint32_t connection_index, bool follows_redirects) {
   const std::string key = fmt::format("{}={}#{}{}", server.to_string(), service_name, connection_index,
                                       follows_redirects ? ">" : "");
-  // The newest peer comes first, because an older one may have learned the service name of an old record.
+  // The newest peer comes first, because an older one may follow an outdated lookup.
   const auto [begin, end] = peers_.equal_range(key);
   for (auto entry = end; entry != begin;) {
     Peer& existing_peer = (--entry)->second;
@@ -90,16 +90,10 @@ Peer* ConnectionPool::find_peer(std::uint64_t id) const {
   return entry != peers_by_id_.end() ? entry->second : nullptr;
 }
 
-void ConnectionPool::detach_peer(Peer& peer) {
-  auto node = peers_.extract(find_entry(peers_, peer));
-  node.key() = peer.key = std::to_string(peer.id);
-  peers_.insert(std::move(node));
-}
-
 void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const ServerName& server,
-                                 SessionOptions options) {
-  Peer& peer = find_or_create_peer(server, std::exchange(options.service_name, {}), options.connection_index,
-                                   session->follows_redirects);
+                                 const SessionOptions& options) {
+  Peer& peer =
+      find_or_create_peer(server, options.service_name, options.connection_index, session->follows_redirects);
   if (peer.get_session_count() == kMaxSessionsPerConnection) {
     throw Error(fmt::format("this endpoint already has the maximum of {} sessions to {}",
                             kMaxSessionsPerConnection, server.to_string()));
@@ -229,49 +223,19 @@ const Answer* ConnectionPool::open_hello_answer(ByteView datagram, HandshakePara
   return answer;
 }
 
-ServerVerifier::Verdict ConnectionPool::verify_server(ClientConnection& connection, std::uint64_t incarnation,
-                                                      std::string_view service_name, TimePoint now) {
+bool ConnectionPool::verify_server(ClientConnection& connection, std::uint64_t incarnation,
+                                   std::string_view service_name, TimePoint now) {
   Peer& peer = connection.get_peer();
-  if (connection.is_parallel()) {
-    return connection.verify_parallel_server(incarnation) ? ServerVerifier::Verdict::kAccepted
-                                                          : ServerVerifier::Verdict::kIgnored;
-  }
-  const bool is_redirect_target = peer.routes.record_server(incarnation, now);
+  if (connection.is_parallel()) return connection.verify_parallel_server(incarnation);
+  const bool is_redirect_target = peer.routes.record_server(incarnation);
   connection.follow_route_change();
-  if (peer.connection != &connection) return ServerVerifier::Verdict::kIgnored;
+  if (peer.connection != &connection) return false;
   const ServerVerifier::Verdict verdict =
       peer.verifier.verify_server(peer.routes.get_name(), peer.routes.get_route().address, incarnation,
                                   service_name, is_redirect_target, now);
-  if (peer.verifier.accepts_service(service_name)) return verdict;
-  const bool is_refused = verdict == ServerVerifier::Verdict::kRefused;
-  connection.handle_wrong_service(is_refused, now);
-  if (!is_refused || !peer.verifier.is_service_name_learned()) return verdict;
-  // A later session has met no service yet, so it must join no peer of the name that has learned another one.
-  std::vector<Peer*> outdated_peers;
-  for (auto [entry, end] = peers_.equal_range(peer.key); entry != end; ++entry) {
-    if (!entry->second.verifier.accepts_service(service_name)) outdated_peers.push_back(&entry->second);
-  }
-  for (Peer* outdated_peer : outdated_peers) detach_peer(*outdated_peer);
-  return verdict;
-}
-
-void ConnectionPool::accept_welcome(ClientConnection& connection, const ReceivedWelcome& received,
-                                    TimePoint now) {
-  const ServerVerifier::Verdict verdict =
-      verify_server(connection, received.welcome.incarnation, received.service_name, now);
-  Peer& peer = connection.get_peer();
-  if (verdict == ServerVerifier::Verdict::kAwaitingLookup) {
-    connection.get_handshake().hold_welcome(received, peer.verifier.get_lookup_failure_message());
-    // A failing lookup is repeated only while calls wait for it.
-    if (peer.queued_count == 0 && !peer.verifier.get_lookup_failure_message().empty())
-      connection.start_retirement();
-  }
-  if (verdict == ServerVerifier::Verdict::kAccepted) connection.handle_welcome(received);
-  if (const Channel* channel = connection.get_channel()) {
-    local_ids_[channel->peer_connection_id] = connection.get_id();
-    invalidate_pinned_sessions(peer, received.welcome.incarnation);
-  }
-  arm_peer_timer(peer, now);
+  if (verdict != ServerVerifier::Verdict::kAccepted)
+    connection.handle_wrong_service(verdict == ServerVerifier::Verdict::kRefused, now);
+  return verdict == ServerVerifier::Verdict::kAccepted;
 }
 
 void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, TimePoint arrival_time,
@@ -285,9 +249,14 @@ void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, Ti
     ++context_.statistics.datagrams_stale;
     return;
   }
-  accept_welcome(
-      *connection,
-      {*welcome, *parameters.key_exchange, std::string(parameters.service_name), source, arrival_time}, now);
+  if (verify_server(*connection, welcome->incarnation, parameters.service_name, now))
+    connection->handle_welcome({*welcome, *parameters.key_exchange, source, arrival_time});
+  Peer& peer = connection->get_peer();
+  if (const Channel* channel = connection->get_channel()) {
+    local_ids_[channel->peer_connection_id] = connection->get_id();
+    invalidate_pinned_sessions(peer, welcome->incarnation);
+  }
+  arm_peer_timer(peer, now);
   update_connection(*connection, now);
 }
 
@@ -329,19 +298,13 @@ void ConnectionPool::handle_notice(ByteView datagram, const Address& source, Tim
 }
 
 void ConnectionPool::arm_peer_timer(Peer& peer, TimePoint now) {
-  TimePoint time = peer.routes.compute_timer_time(now);
-  if (peer.connection != nullptr && peer.connection->get_handshake().has_held_welcome())
-    time = std::min(time, peer.verifier.get_recheck_time());
+  const TimePoint time = peer.routes.compute_timer_time(now);
   if (time < peer.timer_time) peer_timers_.move_timer(peer.id, peer.timer_time, time);
 }
 
 void ConnectionPool::update_route(Peer& peer, TimePoint now) {
   ClientConnection* const connection = peer.connection;
-  if (connection != nullptr) {
-    connection->follow_route_change();
-    const auto received = connection->get_handshake().take_held_welcome();
-    if (received && peer.connection == connection) accept_welcome(*connection, *received, now);
-  }
+  if (connection != nullptr) connection->follow_route_change();
   arm_peer_timer(peer, now);
   if (connection != nullptr) return update_connection(*connection, now);
   erase_unused_peer(peer, now);
@@ -349,15 +312,8 @@ void ConnectionPool::update_route(Peer& peer, TimePoint now) {
 
 void ConnectionPool::apply_redirect(Peer& peer, const Address& address, const AttemptStart& attempt_start,
                                     TimePoint now) {
-  peer.routes.apply_redirect(address, attempt_start, !peer.verifier.get_service_name().empty(), now);
+  peer.routes.apply_redirect(address, attempt_start);
   update_route(peer, now);
-  if (!peer.routes.is_redirect_target_unidentified()) return;
-  // By the next call another process may have `address`, so the target is identified now.
-  if (peer.connection == nullptr) {
-    update_connection(connections_.create_object(context_, queues_, peer), now);
-  } else if (peer.connection->get_channel() != nullptr) {
-    peer.routes.record_server(peer.connection->describe_connection(now).server_incarnation, now);
-  }
 }
 
 void ConnectionPool::run_peer_timers(TimePoint now) {
@@ -374,7 +330,7 @@ void ConnectionPool::run_peer_timers(TimePoint now) {
     if (!id) break;
     Peer& peer = *find_peer(*id);
     peer_timers_.move_timer(*id, peer.timer_time, TimePoint::max());
-    send_route_probes(context_, peer.routes.run_timer(peer.connection != nullptr, now), peer,
+    send_route_probes(context_, peer.routes.run_timer(now), peer,
                       peer.connection != nullptr ? peer.connection->get_handshake().get_key_id()
                                                  : context_.key_ring.get_key_ids().front());
     update_route(peer, now);

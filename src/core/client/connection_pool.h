@@ -21,7 +21,8 @@ class ConnectionPool {
   }
 
   /// `options` are valid. Throws Error at the session limit.
-  void add_session(std::shared_ptr<ClientSession> session, const ServerName& server, SessionOptions options);
+  void add_session(std::shared_ptr<ClientSession> session, const ServerName& server,
+                   const SessionOptions& options);
   void destroy_session(ClientSession& session, TimePoint now);
 
   /// Call it when the peer's queues have changed. It connects if calls wait without a connection.
@@ -72,17 +73,14 @@ class ConnectionPool {
   void send_bulk_batch(ClientConnection& connection);
   Peer& find_or_create_peer(const ServerName& server, const std::string& service_name,
                             std::uint32_t connection_index, bool follows_redirects);
-  /// Keeps later sessions from joining `peer`.
-  void detach_peer(Peer& peer);
   void erase_unused_peer(Peer& peer, TimePoint now);
 
   /// As open_authenticated for a Welcome or a Notice, and sets `parameters`.
   template <class Answer>
   const Answer* open_hello_answer(ByteView datagram, HandshakeParameters& parameters);
-  /// Applies the verdict on the server that answered the handshake of `connection`.
-  ServerVerifier::Verdict verify_server(ClientConnection& connection, std::uint64_t incarnation,
-                                        std::string_view service_name, TimePoint now);
-  void accept_welcome(ClientConnection& connection, const ReceivedWelcome& received, TimePoint now);
+  /// Applies the verdict on the server that answered the handshake of `connection`. True if it is accepted.
+  bool verify_server(ClientConnection& connection, std::uint64_t incarnation, std::string_view service_name,
+                     TimePoint now);
   void handle_route_answer(const Notice& notice, std::string_view service_name, const Address& source,
                            TimePoint now);
   void run_peer_timers(TimePoint now);

@@ -91,7 +91,6 @@ void Handshake::restart_key_exchange(KeyId key_id) {
   key_id_ = key_id;
   key_rejection_lifetime_ = 0;
   key_exchange_.reset();
-  held_welcome_.reset();
   id_.client_nonce = draw_random<Nonce>(context_.entropy);
   schedule_retry();
 }
@@ -192,13 +191,6 @@ CallError Handshake::explain_key_rejection() const {
 }
 
 CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
-  if (held_welcome_) {
-    if (!lookup_failure_message_->empty()) return {Status::kTimeout, {}, lookup_failure_message_};
-    return {Status::kTimeout,
-            {"a new server answered, but the lookup that verifies its address did not end within the timeout "
-             "of {value} us; check the resolver",
-             timeout_us}};
-  }
   if (refusal_error_ && refusal_lifetime_ > 0) return *refusal_error_;
   if (!context_.source_ports.can_receive_answers(route_)) {
     return {

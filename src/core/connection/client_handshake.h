@@ -31,7 +31,6 @@ void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes,
 struct ReceivedWelcome {
   Welcome welcome;
   KeyExchangeMessage key_exchange;
-  std::string service_name;
   Address source;
   TimePoint arrival_time;
 };
@@ -46,7 +45,7 @@ class Handshake {
   Handshake(CoreContext& context, Route route, std::uint64_t connection_id, std::uint32_t eviction_count,
             KeyId key_id);
 
-  TimePoint get_hello_time() const { return held_welcome_ ? TimePoint::max() : hello_time_; }
+  TimePoint get_hello_time() const { return hello_time_; }
   /// Returns the sum of the intervals after all HELLOs so far.
   Duration get_silence_duration() const { return silence_duration_; }
   std::uint32_t get_min_backoff_exponent() const { return min_backoff_exponent_; }
@@ -73,14 +72,6 @@ class Handshake {
   /// Completes the key exchange. Returns the channel, or nothing if the WELCOME is invalid.
   std::optional<Channel> open_channel(const ReceivedWelcome& received);
 
-  /// No HELLO is due while a WELCOME awaits the lookup of its server's name. `failure_message` belongs to the
-  /// peer, and explains later timeouts unless it is empty.
-  void hold_welcome(const ReceivedWelcome& received, const std::string& failure_message) {
-    held_welcome_ = std::make_unique<ReceivedWelcome>(received);
-    lookup_failure_message_ = &failure_message;
-  }
-  bool has_held_welcome() const { return held_welcome_ != nullptr; }
-  std::unique_ptr<ReceivedWelcome> take_held_welcome() { return std::move(held_welcome_); }
   /// Records that the server is another service or is draining. `error` explains later timeouts.
   void record_refusal(const CallError& error) {
     refusal_error_ = error;
@@ -121,8 +112,6 @@ class Handshake {
   std::uint8_t other_server_lifetime_ = 0;
   /// Of the latest key rejection. That is unauthenticated, so it only explains a timeout.
   bool is_server_insecure_ = false;
-  std::unique_ptr<ReceivedWelcome> held_welcome_;
-  const std::string* lookup_failure_message_ = nullptr;
   std::optional<CallError> refusal_error_;
   TimePoint exchange_start_time_;
   TimePoint last_hello_time_;

@@ -1,5 +1,7 @@
 #include "core/path/name_state.h"
 
+#include <algorithm>
+
 namespace crpc::detail {
 
 std::vector<Address> NameState::get_addresses() const {
@@ -30,22 +32,16 @@ void NameState::add_listener(const std::shared_ptr<const Listener>& listener) {
 void NameState::start_refresh(Duration min_interval) {
   if (!resolver_) return;
   Lock lock(mutex);
-  if (resolver_->get_time() >= lookup_time_ + min_interval && can_start_lookup()) start_lookup(lock);
-}
-
-std::uint64_t NameState::request_lookup() {
-  if (!resolver_) return 0;
-  Lock lock(mutex);
-  const std::uint64_t lookup_number = requested_number_ = started_number_ + 1;
-  if (can_start_lookup()) start_lookup(lock);
-  return lookup_number;
-}
-
-NameState::LookupStatus NameState::get_lookup_status(std::uint64_t min_lookup_number) const {
-  const Lock lock(mutex);
-  if (ended_number_ < min_lookup_number) return {};
-  if (succeeded_number_ < min_lookup_number) return {.has_ended = true, .error_message = error_message_};
-  return {.has_ended = true, .has_succeeded = true};
+  if (resolver_->get_time() < lookup_time_ + min_interval || !can_start_lookup()) return;
+  const Resolver::Callback callback = [self = shared_from_this(),
+                                       number = started_number_ + 1](std::vector<Address> addresses) {
+    self->finish_lookup(number, std::move(addresses));
+  };
+  ++started_number_;
+  ++running_count_;
+  lookup_time_ = resolver_->get_time();
+  lock.unlock();
+  resolver_->start_lookup(text_, callback);
 }
 
 bool NameState::can_start_lookup() {
@@ -58,33 +54,16 @@ bool NameState::can_start_lookup() {
          (ended_number_ == started_number_ || resolver_->get_time() >= lookup_time_ + kSlowLookupDuration);
 }
 
-void NameState::start_lookup(Lock& lock) {
-  const Resolver::Callback callback = [self = shared_from_this(), number = started_number_ + 1](
-                                          std::vector<Address> addresses, std::string error_message) {
-    self->finish_lookup(number, std::move(addresses), std::move(error_message));
-  };
-  ++started_number_;
-  ++running_count_;
-  lookup_time_ = resolver_->get_time();
-  lock.unlock();
-  resolver_->start_lookup(text_, callback);
-}
-
-void NameState::finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses,
-                              std::string error_message) {
-  Lock lock(mutex);
+void NameState::finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses) {
+  const Lock lock(mutex);
   --running_count_;
   if (!addresses.empty() && lookup_number > succeeded_number_) {
     succeeded_number_ = lookup_number;
     addresses_ = std::move(addresses);
   }
-  if (lookup_number > ended_number_) {
-    ended_number_ = lookup_number;
-    error_message_ = std::move(error_message);
-  }
+  ended_number_ = std::max(ended_number_, lookup_number);
   if (lookup_number == started_number_) lookup_time_ = resolver_->get_time();
   notify_listeners();
-  if (requested_number_ > started_number_ && can_start_lookup()) start_lookup(lock);
 }
 
 void NameState::notify_listeners() {

@@ -22,8 +22,8 @@ struct ClientSession;
 /// The source of a host name's addresses: the system's resolver, or a simulated one.
 class Resolver {
  public:
-  /// Receives no address, and the cause, if the lookup failed.
-  using Callback = std::function<void(std::vector<Address> addresses, std::string error_message)>;
+  /// Receives no address if the lookup failed.
+  using Callback = std::function<void(std::vector<Address> addresses)>;
 
   virtual ~Resolver() = default;
   virtual TimePoint get_time() const = 0;
@@ -44,14 +44,6 @@ class NameState : public std::enable_shared_from_this<NameState> {
   static constexpr Duration kSlowLookupDuration = std::chrono::seconds(1);
   /// Each holds a thread of the system's resolver.
   static constexpr std::uint32_t kMaxRunningLookups = 4;
-
-  /// The outcome of the lookups from a given number on.
-  struct LookupStatus {
-    bool has_ended = false;
-    bool has_succeeded = false;
-    /// The cause of the latest failure, if one has ended and none has succeeded.
-    std::string error_message{};
-  };
 
   /// `resolver` is null unless `text` has a host name, whose lookup has just returned `addresses`.
   NameState(std::string text, std::vector<Address> addresses, std::shared_ptr<Resolver> resolver,
@@ -85,12 +77,8 @@ class NameState : public std::enable_shared_from_this<NameState> {
   void add_listener(const std::shared_ptr<const Listener>& listener);
 
   /// Starts a lookup, unless the latest started or ended less than `min_interval` ago, or is running and not
-  /// slow.
+  /// slow. A lookup that fails, or that a later one has overtaken, leaves the addresses unchanged.
   void start_refresh(Duration min_interval);
-  /// Returns the number of a lookup that starts after this call, and as soon as possible.
-  std::uint64_t request_lookup();
-  /// A lookup that fails, or that a later one has overtaken, leaves the addresses unchanged.
-  LookupStatus get_lookup_status(std::uint64_t min_lookup_number) const;
 
   /// Creates the resolver of the peer of a first session. It is set before the name is used, or never.
   std::function<std::shared_ptr<CallResolver>(EventLoop&, ClientSession&)> resolver_factory;
@@ -101,9 +89,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
   /// These two need `mutex`.
   bool can_start_lookup();
   void notify_listeners();
-  /// Unlocks `lock`.
-  void start_lookup(Lock& lock);
-  void finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses, std::string error_message);
+  void finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses);
 
   static inline std::atomic<std::uint64_t> change_count = 0;
 
@@ -120,12 +106,9 @@ class NameState : public std::enable_shared_from_this<NameState> {
   ForkDetector lookup_process_;
   std::uint32_t running_count_ = 0;
   /// Lookups are numbered from 1 in the order of their starts. These are the highest numbers of each kind.
-  std::uint64_t requested_number_ = 0;
   std::uint64_t started_number_ = 0;
   std::uint64_t ended_number_ = 0;
   std::uint64_t succeeded_number_ = 0;
-  /// Of lookup `ended_number_`.
-  std::string error_message_;
   /// The end of lookup `started_number_`, or its start while it runs.
   TimePoint lookup_time_;
 };

@@ -48,34 +48,19 @@ bool RouteSelector::has_name_changed_since(const AttemptStart& attempt_start) co
   return state != nullptr && state->has_changed_since(attempt_start.name_change_count);
 }
 
-void RouteSelector::apply_redirect(const Address& address, const AttemptStart& attempt_start,
-                                   bool has_service_name, TimePoint now) {
+void RouteSelector::apply_redirect(const Address& address, const AttemptStart& attempt_start) {
   if (has_name_changed_since(attempt_start) || attempt_start.time < redirect_attempt_time_) return;
   if (address != route_.address) change_route({address, ports_.acquire_default_port()}, 0);
   if (!redirect_incarnation_) redirect_incarnation_ = 0;
   redirect_attempt_time_ = attempt_start.time;
-  is_redirect_unnamed_ = !has_service_name;
-  redirect_expiry_time_ = now + kRedirectTimeout;
 }
 
-void RouteSelector::end_redirect() {
-  redirect_incarnation_.reset();
-  leave_unlisted_address(name_.get_addresses());
-}
-
-void RouteSelector::end_expired_redirect(bool is_connecting, TimePoint now) {
-  if (!is_redirect_target_unidentified() || now < redirect_expiry_time_) return;
-  if (has_host_name() || !is_connecting) return end_redirect();
-  // No address of the name has answered either, and no lookup would confirm one.
-  redirect_expiry_time_ = now + kRedirectTimeout;
-}
-
-bool RouteSelector::record_server(std::uint64_t incarnation, TimePoint now) {
-  end_expired_redirect(true, now);
+bool RouteSelector::record_server(std::uint64_t incarnation) {
   if (!redirect_incarnation_) return false;
   if (redirect_incarnation_ == 0U) redirect_incarnation_ = incarnation;
   if (redirect_incarnation_ == incarnation) return true;
-  end_redirect();
+  redirect_incarnation_.reset();
+  leave_unlisted_address(name_.get_addresses());
   return false;
 }
 
@@ -127,7 +112,6 @@ void RouteSelector::apply_addresses() {
 }
 
 TimePoint RouteSelector::compute_timer_time(TimePoint now) const {
-  if (is_redirect_target_unidentified()) return redirect_expiry_time_;
   if (has_host_name()) {
     // The jitter spreads the lookups of names that were connected together.
     return now + kRefreshInterval / 2 + kRefreshInterval * draw_random<std::uint8_t>(entropy_) / 256;
@@ -137,8 +121,7 @@ TimePoint RouteSelector::compute_timer_time(TimePoint now) const {
   return now + (has_answer ? kRepeatInterval : RouteSearch::kMinRoundInterval);
 }
 
-std::span<const RouteProbe> RouteSelector::run_timer(bool is_connecting, TimePoint now) {
-  end_expired_redirect(is_connecting, now);
+std::span<const RouteProbe> RouteSelector::run_timer(TimePoint now) {
   if (has_host_name()) NameState::find_state(name_)->start_refresh(kRefreshInterval / 4);
   if (has_preferred_address()) return {};
   if (!return_search_) return_search_ = std::make_unique<RouteSearch>(ports_, entropy_, now);

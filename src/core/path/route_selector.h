@@ -22,9 +22,6 @@ class RouteSelector {
  public:
   /// The mean time between the lookups of a peer that has been used, and the longest in an outage.
   static constexpr Duration kRefreshInterval = std::chrono::seconds(10);
-  /// Without a service name, a redirect vouches only for a process that answers within this time. For
-  /// literal addresses, the time is extended while the handshake continues.
-  static constexpr Duration kRedirectTimeout = std::chrono::seconds(1);
 
   /// `ports` and `entropy` outlive the selector.
   RouteSelector(ServerName name, SourcePortPool& ports, const EntropySource& entropy);
@@ -38,9 +35,6 @@ class RouteSelector {
   /// True if the name has an address other than that of the route.
   bool has_other_address() const;
   bool has_left_first_address() const { return route_.address != first_address_; }
-  /// True if the route is that of a redirect whose target has not answered, and no service name identifies
-  /// it. The peer then connects even without calls, until the target or an address of the name answers.
-  bool is_redirect_target_unidentified() const { return redirect_incarnation_ == 0U && is_redirect_unnamed_; }
   /// True if the application's latest list has the route's address as its first, and the route has not left
   /// it since.
   bool is_chosen_by_application() const { return has_replaced_list_ && route_.address == first_address_; }
@@ -56,11 +50,10 @@ class RouteSelector {
     change_route({address, ports_.acquire_default_port()}, 0);
   }
   /// Does nothing if the name has changed since `attempt_start`, or if a later attempt was redirected.
-  void apply_redirect(const Address& address, const AttemptStart& attempt_start, bool has_service_name,
-                      TimePoint now);
-  /// Records that `incarnation` answered a handshake on the route. Returns whether a redirect vouches for it.
+  void apply_redirect(const Address& address, const AttemptStart& attempt_start);
+  /// Records that `incarnation` answered a handshake on the route. Returns whether it is a redirect's target.
   /// If it has replaced the redirect's server, the route may change.
-  bool record_server(std::uint64_t incarnation, TimePoint now);
+  bool record_server(std::uint64_t incarnation);
 
   /// Records that the current route served a connection, which ends the search.
   void record_progress() { failure_search_.reset(); }
@@ -77,9 +70,8 @@ class RouteSelector {
 
   /// Returns the time of the next run_timer, or TimePoint::max() if there is nothing to do.
   TimePoint compute_timer_time(TimePoint now) const;
-  /// May change the route. `is_connecting` is whether the peer has a connection or a handshake. Returns the
-  /// probes to send, valid until the next call.
-  std::span<const RouteProbe> run_timer(bool is_connecting, TimePoint now);
+  /// May change the route. Returns the probes to send, valid until the next call.
+  std::span<const RouteProbe> run_timer(TimePoint now);
 
   /// Returns the probe of a current round with `nonce`, or null.
   RouteProbe* find_probe(const ProbeNonce& nonce);
@@ -89,8 +81,6 @@ class RouteSelector {
     return has_host_name() || redirect_incarnation_ || route_.address == first_address_;
   }
   void leave_unlisted_address(const std::vector<Address>& addresses);
-  void end_redirect();
-  void end_expired_redirect(bool is_connecting, TimePoint now);
   bool has_name_changed_since(const AttemptStart& attempt_start) const;
 
   std::unique_ptr<RouteSearch> failure_search_;
@@ -104,10 +94,8 @@ class RouteSelector {
   std::uint64_t incarnation_ = 0;
   /// Set while the route is that of a redirect. It is zero until a server has answered there.
   std::optional<std::uint64_t> redirect_incarnation_;
-  /// These three are of the latest redirect that was applied.
+  /// Of the latest redirect that was applied.
   TimePoint redirect_attempt_time_;
-  TimePoint redirect_expiry_time_;
-  bool is_redirect_unnamed_ = false;
   bool has_replaced_list_ = false;
 };
 
