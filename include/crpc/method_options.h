@@ -54,6 +54,10 @@ struct MethodOptions {
   /// gets Status::kUnknownMethod. If it is empty, `name` serves instead, provided that the id is derived from
   /// that.
   std::string full_name{};
+  /// The size of the largest response, or zero if it is unknown. A call reserves that much of
+  /// Limits::max_server_memory_bytes until it is answered, or is refused. Without it, the server estimates
+  /// the size from earlier responses, and a burst of deferred calls can exceed the limit.
+  std::size_t max_response_bytes = 0;
 };
 
 /// Runs on the endpoint's thread for each call that `allowed_identities` admits, before the handler or the

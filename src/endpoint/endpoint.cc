@@ -1,5 +1,7 @@
 #include "crpc/endpoint.h"
 
+#include <fmt/format.h>
+
 #include "api/guarded_handler.h"
 #include "endpoint/complete_options.h"
 #include "endpoint/event_loop.h"
@@ -42,9 +44,13 @@ void Endpoint::set_prefetch_callback(PrefetchCallback callback) {
 void Endpoint::register_method(MethodId method, Handler handler, const MethodOptions& options) {
   if (options.dispatch != Dispatch::kInline)
     throw Error("Dispatch::kWorkerPool needs a Server: an Endpoint has no worker threads");
+  const std::size_t max_message_bytes = get_loop().options_.limits.max_message_bytes;
+  if (options.max_response_bytes > max_message_bytes) {
+    throw Error(fmt::format("max_response_bytes of method {} is {}, but max_message_bytes is {}", method,
+                            options.max_response_bytes, max_message_bytes));
+  }
   handler = detail::make_guarded_handler(std::move(handler), options, get_loop().options_.interceptor);
-  get_loop().get_thread_context().register_method(method, std::move(handler), options.name,
-                                                  options.full_name);
+  get_loop().get_thread_context().register_method(method, std::move(handler), options);
 }
 
 Session Endpoint::open_session(const ServerName& server, const SessionOptions& options) {

@@ -49,8 +49,7 @@ void report_when_drained(Endpoint& endpoint, TimePoint deadline,
 
 struct Server::State {
   explicit State(const ServerOptions& options)
-      : workers(options.worker_thread_count, options.max_queued_worker_calls,
-                options.limits.max_message_bytes),
+      : workers(options.worker_thread_count, options.max_queued_worker_calls),
         threads("Server", options.thread_count, options.cpus) {
     detail::check_option_range("worker_thread_count", options.worker_thread_count, 1, 4096);
     detail::check_option_range("max_queued_worker_calls", options.max_queued_worker_calls, 1, 1 << 30);

@@ -16,30 +16,6 @@
 
 namespace crpc::detail {
 
-/// A maximum of one method's large responses that decays with each response. The endpoint's own estimate is
-/// too late for the workers, which can answer a whole queue before it reads the first answer. Thread-safe.
-class ResponseSizeEstimator : public std::enable_shared_from_this<ResponseSizeEstimator> {
- public:
-  explicit ResponseSizeEstimator(std::size_t max_message_bytes) : max_message_bytes_(max_message_bytes) {}
-
-  /// Returns zero if the next response is expected to be small.
-  std::size_t get_estimated_bytes() const { return estimated_bytes_.load(std::memory_order_relaxed); }
-  void record_response(std::size_t response_bytes) {
-    if (response_bytes > max_message_bytes_) return;  // It is never stored.
-    std::size_t previous_bytes = get_estimated_bytes();
-    std::size_t next_bytes = 0;
-    do {
-      next_bytes = std::max(response_bytes, previous_bytes * 7 / 8);
-      if (next_bytes <= kMaxSmallMessageBytes) next_bytes = 0;
-    } while (next_bytes != previous_bytes &&
-             !estimated_bytes_.compare_exchange_weak(previous_bytes, next_bytes));
-  }
-
- private:
-  const std::size_t max_message_bytes_;
-  std::atomic<std::size_t> estimated_bytes_{0};
-};
-
 namespace {
 
 /// How long one idle worker polls the queue before it blocks (journal/client-runtime.md).
@@ -65,12 +41,8 @@ TimePoint read_time(const ServerCall& call) { return call.get_deadline() - call.
 /// answer with the message of the exception that destroyed the handler's ServerCall.
 class WorkerContext final : public CallContext {
  public:
-  WorkerContext(ServerCall call, ResponseSizeEstimator& estimator, bool is_on_heap)
-      : call_(std::move(call)),
-        peer_address_(call_.get_peer()),
-        estimator_(estimator),
-        estimator_owner_(is_on_heap ? estimator.shared_from_this() : nullptr),
-        is_on_heap_(is_on_heap) {
+  WorkerContext(ServerCall call, bool is_on_heap)
+      : call_(std::move(call)), peer_address_(call_.get_peer()), is_on_heap_(is_on_heap) {
     request = call_.request();
     metadata = call_.get_metadata().get_bytes();
     peer = &peer_address_;
@@ -86,7 +58,6 @@ class WorkerContext final : public CallContext {
   }
 
   void send_reply(const Reply& reply) override {
-    if (reply.status == Status::kOk) estimator_.record_response(reply.payload.size());
     call_.send_reply(reply);
     drop_call();
   }
@@ -94,7 +65,7 @@ class WorkerContext final : public CallContext {
     if (is_on_heap_) delete this;
   }
   CallContext* defer_call() override {
-    return is_on_heap_ ? this : new WorkerContext(std::move(call_), estimator_, true);
+    return is_on_heap_ ? this : new WorkerContext(std::move(call_), true);
   }
   bool is_cancelled() const override { return call_.is_cancelled(); }
   TimePoint get_time() const override { return read_time(call_); }
@@ -110,8 +81,6 @@ class WorkerContext final : public CallContext {
   ServerCall call_;
   Address peer_address_;
   Buffer request_buffer_;
-  ResponseSizeEstimator& estimator_;
-  std::shared_ptr<ResponseSizeEstimator> estimator_owner_;
   bool is_on_heap_;
 };
 
@@ -120,8 +89,8 @@ Duration compute_max_wait(Duration time_remaining) { return time_remaining - tim
 
 void refuse_after_stop(ServerCall& call) { call.refuse("the server is stopping", Status::kServerDraining); }
 
-void run_handler(const Handler& handler, ResponseSizeEstimator& estimator, ServerCall call) {
-  WorkerContext context(std::move(call), estimator, false);
+void run_handler(const Handler& handler, ServerCall call) {
+  WorkerContext context(std::move(call), false);
   try {
     const ForkGuard fork_guard;
     handler.invoke(context);
@@ -133,8 +102,7 @@ void run_handler(const Handler& handler, ResponseSizeEstimator& estimator, Serve
 }  // namespace
 
 Handler WorkerPool::wrap_handler(const Handler& handler) {
-  const auto estimator = std::make_shared<ResponseSizeEstimator>(max_message_bytes_);
-  WorkerHandler* handlers = handlers_.emplace_back(thread_count_, WorkerHandler{handler, estimator}).data();
+  WorkerHandler* handlers = handlers_.emplace_back(thread_count_, WorkerHandler{handler}).data();
   return [this, handlers](ServerCall call) { collect_call(call, handlers); };
 }
 
@@ -202,10 +170,7 @@ void WorkerPool::collect_call(ServerCall& call, WorkerHandler* handlers) {
   if (const std::uint64_t id = HeldCalls::get_socket(call).get_call_id().connection_id; id != connection_id)
     enqueue_calls(std::exchange(connection_id, id), calls);
   calls.push_back({std::move(call), handlers});
-  if (const ReplyMailbox* mailbox = ReplyMailbox::get_current()) {
-    calls.back().memory = &mailbox->get_published_memory();
-    calls.back().usage = mailbox->get_latest_usage();
-  }
+  calls.back().memory = ReplyMailbox::get_current()->get_latest_memory();
   if (!is_scheduled || calls.size() >= kMaxBatchCalls) enqueue_calls(connection_id, calls);
 }
 
@@ -392,7 +357,6 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
   const Duration wait = now - enqueue_time;
   const auto verdict = worker.limiter.check_call(
       {wait, call.get_deadline() - enqueue_time, target.handler_time}, now - worker.oldest_enqueue_time, now);
-  const std::size_t response_bytes = queued.memory != nullptr ? target.estimator->get_estimated_bytes() : 0;
   worker.refused_connection_id = batch.connection_id;
   if (verdict == QueueDelayLimiter::Verdict::kOverloaded) {
     call.refuse("the server is overloaded: calls wait too long for a worker thread",
@@ -401,19 +365,16 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
     call.refuse(kLateCallMessage, Status::kTimeout);
   } else if (call.is_cancelled()) {
     call.refuse("the call was cancelled while it waited for a worker thread", Status::kCancelled);
-  } else if (response_bytes > 0 && !queued.memory->try_reserve_bytes(queued.usage, response_bytes)) {
+  } else if (!queued.memory.has_room_for_response()) {
     call.refuse(
-        fmt::format("the server is overloaded: a response of {} bytes would exceed max_server_memory_bytes",
-                    response_bytes),
+        fmt::format("the server has no memory for a response of {} bytes: max_server_memory_bytes is {}",
+                    queued.memory.estimate->get_bytes(), queued.memory.account->get_limit_bytes()),
         Status::kServerOverloaded);
   } else {
-    const auto memory = response_bytes > 0 ? queued.memory->shared_from_this() : nullptr;
-    worker.refused_connection_id.reset();
     worker.previous_handler = &target;
     worker.previous_start_time = now;
     worker.uncharged_work = WorkKind::kCall;
-    run_handler(target.handler, *target.estimator, std::move(call));
-    if (memory) memory->unreserve_bytes(queued.usage, response_bytes);
+    run_handler(target.handler, std::move(call));
   }
 }
 

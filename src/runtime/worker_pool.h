@@ -11,23 +11,18 @@
 #include <vector>
 
 #include "core/admission/queue_delay_limiter.h"
-#include "core/server/published_memory.h"
+#include "core/server/memory_account.h"
 #include "crpc/server_call.h"
 #include "runtime/caller_queue.h"
 
 namespace crpc::detail {
 
-class ResponseSizeEstimator;
-
 /// Threads that run blocking handlers from one bounded queue, in which connections take turns. The owner
 /// serializes wrap_handler, start and stop.
 class WorkerPool {
  public:
-  WorkerPool(std::size_t thread_count, std::size_t max_queued_calls, std::size_t max_message_bytes)
-      : thread_count_(thread_count),
-        max_queued_calls_(max_queued_calls),
-        max_message_bytes_(max_message_bytes),
-        workers_(thread_count) {}
+  WorkerPool(std::size_t thread_count, std::size_t max_queued_calls)
+      : thread_count_(thread_count), max_queued_calls_(max_queued_calls), workers_(thread_count) {}
 
   std::size_t get_thread_count() const { return thread_count_; }
   WorkerPool(const WorkerPool&) = delete;
@@ -59,8 +54,6 @@ class WorkerPool {
  private:
   struct alignas(64) WorkerHandler {
     Handler handler;
-    /// All workers share it. A call that its handler has moved can outlive the pool.
-    std::shared_ptr<ResponseSizeEstimator> estimator;
     Duration handler_time{};
   };
 
@@ -90,9 +83,7 @@ class WorkerPool {
     TimePoint expiry_time{};
     /// Set atomically by the thread that removes `call`.
     bool is_taken = false;
-    /// Valid until `call` is answered.
-    PublishedMemory* memory = nullptr;
-    PublishedMemory::CallUsage usage{};
+    CallMemory memory{};
   };
 
   /// Consecutive calls of one connection. Workers claim them one by one, without the mutex.
@@ -139,7 +130,6 @@ class WorkerPool {
 
   const std::size_t thread_count_;
   const std::size_t max_queued_calls_;
-  const std::size_t max_message_bytes_;
   std::deque<std::vector<WorkerHandler>> handlers_;
   std::vector<Worker> workers_;
   std::vector<std::jthread> threads_;

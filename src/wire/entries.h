@@ -121,6 +121,7 @@ enum class RefusalReason : std::uint8_t {
   kHandlerBacklog = 10,
   kTransferBacklog = 11,
   kAllocationFailed = 12,
+  kResponseMemoryLimit = 13,
 };
 
 constexpr Status get_refusal_status(RefusalReason reason) {
@@ -139,6 +140,7 @@ constexpr Status get_refusal_status(RefusalReason reason) {
     case RefusalReason::kHandlerBacklog:
     case RefusalReason::kTransferBacklog:
     case RefusalReason::kAllocationFailed:
+    case RefusalReason::kResponseMemoryLimit:
       return Status::kServerOverloaded;
     case RefusalReason::kDraining:
       return Status::kServerDraining;

@@ -49,11 +49,12 @@ TEST_F(KnownIssueClientMemoryShare, ClientWithSeveralConnectionsHoldsHalfOfTheLi
 TEST_F(MemoryOverload, DeferredResponsesOfPausedClientLeaveRoomForOthers) {
   const auto register_method = [](Endpoint& endpoint) {
     endpoint.register_method(kSizedMethod,
-                             [&endpoint](ServerCall call) { respond_after(endpoint, 1ms, std::move(call)); });
+                             [&endpoint](ServerCall call) { respond_after(endpoint, 1ms, std::move(call)); },
+                             {.max_response_bytes = kMiB});
   };
   server = &simulation.add_server(register_method, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
   add_client({4, kMiB, {}}, {.slot_count = 100}).start_closed_loop(100);
-  ASSERT_TRUE(simulation.run_until([&] { return get_server_statistics().deferred_calls == 100; }));
+  ASSERT_TRUE(simulation.run_until([&] { return get_server_statistics().calls_refused > 0; }));
   last_client->pause();
   add_client({4, kMiB, {}}).start_closed_loop(1);
   EXPECT_GT(measure_goodput(0s, 50ms), 500);
@@ -137,7 +138,7 @@ TEST_F(MemoryOverload, ResponseThatNoLongerFitsDoesNotDisableItsMethod) {
   start_inline_server(0s, {.limits = {.max_server_memory_bytes = kMiB}});
   add_client({4, kMiB * 15 / 16 - 1000, {}}).issue_call();
   ASSERT_EQ(measure_goodput(0s, 1s), 1);
-  // These calls grow a sequence window, whose memory stays in use.
+  // These calls grow a sequence window.
   const Session session = last_client->open_session(*server, {.slot_count = 1000});
   for (int count = 0; count < 1000; ++count)
     session.call(kSizedMethod + 1, ByteView(), {}, [](const CallResult& /*result*/) {});

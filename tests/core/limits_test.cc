@@ -205,12 +205,11 @@ TEST_F(LimitsTest, RequestsThatCanNeverFitServerMemoryDelayNoOtherTransfer) {
   EXPECT_TRUE(run_call(kEcho, make_payload(10'000), {.timeout = 4ms}).is_ok());
 }
 
-TEST_F(LimitsTest, ResponseOverMemoryLimitIsExecutedError) {
+TEST_F(LimitsTest, ResponseOverMemoryLimitIsDelivered) {
   start_nodes({.limits = {.max_server_memory_bytes = 100'000}});
   const TrackedCall& call = start_deferred_call();
   deferred_calls.at(0).respond(as_bytes(make_payload(100'000)));
-  EXPECT_THAT(wait_for_completion(call), HasError(Status::kResponseTooLarge, Execution::kExecuted,
-                                                  "discarded a response of 100000 bytes"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse(make_payload(100'000)));
 }
 
 }  // namespace

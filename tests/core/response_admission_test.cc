@@ -1,7 +1,5 @@
 // A call whose response would find no server memory is refused before it runs.
 
-#include <gtest/gtest-spi.h>
-
 #include "core/server/deferred_call.h"
 #include "core/simulation_fixture.h"
 #include "crpc/builtin_methods.h"
@@ -113,10 +111,7 @@ TEST_F(ResponseAdmissionTest, WorkerDoesNotCountAResponseReleasedInTheSamePoll) 
   const Buffer large_response = Buffer::copy_from(as_bytes(make_payload(512 << 10)));
   server->get_endpoint().register_method(kCustom + 1, [large_response](ServerCall call) {
     ServerCall deferred_call = std::move(call);
-    detail::PublishedMemory& memory = detail::ReplyMailbox::get_current()->get_published_memory();
-    const auto usage = detail::ReplyMailbox::get_current()->get_latest_usage();
-    ASSERT_TRUE(memory.try_reserve_bytes(usage, large_response.size()));
-    memory.unreserve_bytes(usage, large_response.size());
+    EXPECT_TRUE(detail::ReplyMailbox::get_current()->get_latest_memory().has_room_for_response());
     deferred_call.respond(large_response);
   });
   for (int count = 0; count < 5; ++count) EXPECT_EQ(run_call(kCustom + 1, "").status, Status::kOk);
@@ -268,25 +263,68 @@ TEST_F(ResponseEstimateTest, ResponseSizeOfOneSocketAppliesToTheOthers) {
   EXPECT_EQ(discard_count, 0);
 }
 
-using KnownIssueResponseAdmission = ResponseAdmissionTest;
-
-TEST_F(KnownIssueResponseAdmission, BurstOfDeferredCallsLosesNoResponse) {
-  const std::ptrdiff_t discard_count = count_discards_of_burst(6);
-  ASSERT_EQ(execution_count, 6U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discard_count, 0) << "responses exceed max_server_memory_bytes",
-                          "responses exceed max_server_memory_bytes");
+TEST_F(ResponseAdmissionTest, BurstOfDeferredCallsLosesNoResponse) {
+  EXPECT_EQ(count_discards_of_burst(6), 0);
+  for (const TrackedCall& call : calls)
+    EXPECT_THAT(call.completions, ElementsAre(HasResponse(as_text(response.get_view()))));
 }
 
-TEST_F(ResponseAdmissionTest, NearlyEmptyServerRefusesAResponseThatDoesNotFit) {
+TEST_F(ResponseAdmissionTest, ResponsesBeyondTheLimitStopLargeMessagesUntilTheyAreReleased) {
+  for (int count = 0; count < 10; ++count) start_deferred_call("", {.timeout = 1h});
+  testing::Node& paused_client = *client;
+  paused_client.pause();
+  respond_to_deferred_calls();
+  simulation.run_for(10ms);
+  EXPECT_GT(get_server_statistics().server_memory_bytes, 10 * response.size());
+
+  session = add_client().open_session(*server);
+  const auto is_refused = match_refusal(Status::kServerOverloaded, "max_server_memory_bytes is 1048576");
+  EXPECT_THAT(run_call(kDefer, ""), is_refused);
+  EXPECT_THAT(run_call(kEcho, make_payload(10'000)), is_refused);
+  EXPECT_THAT(run_call(kEcho, "small"), HasResponse("small"));
+
+  paused_client.resume();
+  for (std::size_t index = 0; index < 10; ++index) EXPECT_TRUE(wait_for_completion(calls[index]).is_ok());
+  simulation.run_for(1s);
+  EXPECT_TRUE(run_call(kEcho, make_payload(10'000)).is_ok());
+}
+
+TEST_F(ResponseAdmissionTest, DeclaredResponsesKeepTheFirstBurstWithinTheLimit) {
+  constexpr MethodId kDeclared = kCustom + 1;
+  server->get_endpoint().register_method(
+      kDeclared, [this](ServerCall call) { deferred_calls.push_back(std::move(call)); },
+      {.max_response_bytes = response.size()});
+  for (int client_index = 0; client_index < 4; ++client_index) {
+    session = add_client().open_session(*server);
+    for (int count = 0; count < 6; ++count) submit_call(kDeclared, "");
+  }
+  simulation.run_for(100ms);
+  EXPECT_EQ(deferred_calls.size(), 4U);
+  const std::uint64_t reserved_bytes = get_server_statistics().server_memory_bytes;
+  EXPECT_LE(reserved_bytes, 1U << 20);
+  respond_to_deferred_calls();
+  simulation.run_for(1us);
+  EXPECT_LE(get_server_statistics().server_memory_bytes, reserved_bytes);
+  for (const TrackedCall& call : calls) {
+    EXPECT_THAT(wait_for_completion(call), ::testing::AnyOf(HasResponse(as_text(response.get_view())),
+                                                            match_refusal(Status::kServerOverloaded, "")));
+  }
+  wait_until([&] { return get_server_statistics().server_memory_bytes == 0; });
+}
+
+TEST_F(ResponseAdmissionTest, DeclaredResponseOverTheMessageLimitIsAnError) {
+  EXPECT_THAT(
+      [&] { server->get_endpoint().register_method(9, [](ServerCall) {}, {.max_response_bytes = 1 << 30}); },
+      match_error("max_response_bytes of method 9 is 1073741824, but max_message_bytes is 16777216"));
+}
+
+TEST_F(ResponseAdmissionTest, NearlyEmptyServerKeepsAResponseThatDoesNotFit) {
   const Buffer large_response = Buffer::copy_from(as_bytes(make_payload(950'000)));
   server->get_endpoint().register_method(kCustom + 1,
                                          [large_response](ServerCall call) { call.respond(large_response); });
   ASSERT_EQ(run_call(kCustom + 1, "").status, Status::kOk);
   simulation.run_for(100ms);
   start_deferred_call(make_payload(50'000), {.timeout = 1h});
-  EXPECT_THAT(run_call(kCustom + 1, ""), match_refusal(Status::kServerOverloaded, ""));
-  deferred_calls.front().respond(ByteView());
-  simulation.run_for(100ms);
   EXPECT_EQ(run_call(kCustom + 1, "").status, Status::kOk);
 }
 

@@ -99,12 +99,12 @@ TEST_F(ResolutionTest, UnknownOutcomeOfAHandlerIsFinal) {
   EXPECT_THAT(result.get_resolution().wait_for_result(kTestTimeout), is_unknown);
 }
 
-TEST_F(ResolutionTest, DiscardedResponseIsNotReportedAsOverload) {
+TEST_F(ResolutionTest, ResponseOverTheMemoryLimitIsDelivered) {
   create_server({.limits = {.max_message_bytes = 1 << 22, .max_server_memory_bytes = 1 << 20}});
   server->register_method(kCustom,
                           [](ServerCall call) { call.respond(as_bytes(std::string(1 << 21, 'x'))); });
   start_and_connect();
-  EXPECT_THAT(call_text(kCustom, ""), HasOutcome(Status::kResponseTooLarge, Execution::kExecuted));
+  EXPECT_THAT(call_text(kCustom, ""), HasResponse(std::string(1 << 21, 'x')));
 }
 
 class GatewayTest : public LoopbackTest, public ::testing::WithParamInterface<Dispatch> {};

@@ -303,9 +303,7 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
     case Status::kRequestTooLarge:
       return is_refused && plan.request_bytes > message_limit;
     case Status::kResponseTooLarge:
-      return is_executed &&
-             (plan.response_bytes > message_limit ||
-              (plan.response_bytes > kMaxAlwaysSmallBytes && session.server->has_small_memory()));
+      return is_executed && plan.response_bytes > message_limit;
     case Status::kHandlerError:
       return is_executed && plan.answer == Answer::kFail && has_own_error();
     case Status::kHandlerAborted:

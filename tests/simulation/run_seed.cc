@@ -16,7 +16,14 @@ void check_limits(Cluster& cluster, CallHistory& history, const Process& process
                     value, limit);
   };
 
-  check_gauge("server_memory_bytes", statistics.server_memory_bytes, limits.max_server_memory_bytes);
+  // Only responses that already exist may exceed the limit.
+  Machine& machine = *process.machine;
+  std::uint64_t total_memory_bytes = 0;
+  for (std::size_t index = 0; index < machine.options.thread_count; ++index)
+    total_memory_bytes += machine.node->get_endpoint(index).get_statistics().server_memory_bytes;
+  if (total_memory_bytes == 0) machine.large_response_bytes = 0;
+  check_gauge("server_memory_bytes", statistics.server_memory_bytes,
+              limits.max_server_memory_bytes + machine.large_response_bytes);
   check_gauge("deferred_calls", statistics.deferred_calls,
               limits.max_deferred_calls + process.machine->unforeseen_deferral_count);
   check_gauge("server_connections", statistics.server_connections, limits.max_connections);

@@ -382,6 +382,8 @@ void Workload::consume_cpu_time(const Process& server, Duration duration) {
 void Workload::answer_call(CallRecord& call, ServerCall& server_call) {
   cluster_.write_trace("call {} is answered", call.index);
   call.is_answered = true;
+  if (call.plan.answer == Answer::kRespond && call.plan.response_bytes > detail::kMaxSmallMessageBytes)
+    call.session->server->large_response_bytes += call.plan.response_bytes;
   if (call.plan.answer == Answer::kFail) {
     server_call.fail(CallHistory::get_error_text(call), ~call.index);
   } else if (call.plan.answer == Answer::kRefuse) {

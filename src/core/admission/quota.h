@@ -19,8 +19,8 @@ class Quota {
  public:
   /// The part of an otherwise free limit that one connection can get. The value divides what it holds.
   enum class Share : std::uint8_t {
-    kHalf = 1,  ///< For a new large message.
-    kMost = 8,  ///< For the rest, such as the response of a call that has already run.
+    kHalf = 1,  ///< For large messages.
+    kMost = 8,  ///< For calls.
   };
 
   /// `gauge` exports the used amount. It is only written.
@@ -74,9 +74,6 @@ class Quota {
     used_amount_ -= amount;
     gauge_ -= amount;
   }
-  /// As the two above, for an amount that the gauge omits.
-  void reserve_amount(std::size_t amount) { used_amount_ += amount; }
-  void unreserve_amount(std::size_t amount) { used_amount_ -= amount; }
 
  private:
   void extend_lease(std::size_t new_amount, std::size_t max_total) const {

@@ -24,6 +24,11 @@ Completion describe_refusal(const Call& call, const Refusal& refusal) {
       return make_completion(
           "the server refused a request of {value} bytes: max_server_memory_bytes is {limit}",
           call.request_bytes);
+    case RefusalReason::kResponseMemoryLimit:
+      return make_completion(
+          "the server has no memory for a large response of method {value}: max_server_memory_bytes is "
+          "{limit}",
+          call.method);
     case RefusalReason::kDeferredCallLimit:
       return make_completion("the server refused the call: max_deferred_calls is {limit}");
     case RefusalReason::kOverloaded:

@@ -386,7 +386,9 @@ void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, T
     shedder_.record_refusal(backoff_.record_refusal(std::chrono::microseconds(std::uint64_t{limit}), now),
                             now);
   }
-  if ((reason == RefusalReason::kTransferBacklog || is_large_request)) {
+  const bool is_transfer_refused =
+      reason == RefusalReason::kTransferBacklog || reason == RefusalReason::kResponseMemoryLimit;
+  if (is_transfer_refused || is_large_request) {
     transfers_.get_backoff().record_refusal(call.request_bytes, call.deadline - call.submit_time, now);
     transfers_.visit_unsent_calls([this](DetachedCall& unsent_call) {
       if (unsent_call.submit_time < transfers_.get_backoff().get_cutoff_time(unsent_call.request_bytes))
@@ -395,7 +397,7 @@ void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, T
   }
   // The server expects a large response. The method's next calls thus become transfers, which back off
   // without delaying other small calls.
-  if (reason == RefusalReason::kTransferBacklog && !is_large_request)
+  if (is_transfer_refused && !is_large_request)
     predictor_.record_response(call.method, transfers_.get_reply_fragment_bytes());
 }
 

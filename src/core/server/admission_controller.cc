@@ -50,13 +50,6 @@ bool AdmissionController::refuse_for_overload(ServerConnection& connection, cons
   return true;
 }
 
-// The margin to Share::kMost is for the responses of the calls that are already running.
-bool AdmissionController::has_memory_share(const ServerConnection& connection,
-                                           std::size_t message_bytes) const {
-  return memory_.has_room_for_message(message_bytes, connection.side_table.get_charged_bytes(),
-                                      Quota::Share::kHalf);
-}
-
 RefusalReason AdmissionController::check_backlog(bool is_connection_slow, TransferBacklog& backlog,
                                                  std::size_t message_bytes, double expected_demand) const {
   return message_bytes <= kMaxShortTransferBytes || !is_connection_slow ||
@@ -67,38 +60,41 @@ RefusalReason AdmissionController::check_backlog(bool is_connection_slow, Transf
 
 RefusalReason AdmissionController::check_push(ServerConnection& connection, MethodId method,
                                               std::size_t message_bytes) {
-  if (is_control_method(method)) {
-    const std::size_t byte_count = SideTable::kCallReserveBytes + message_bytes;
-    return memory_.lease_free_bytes(byte_count, method) >= byte_count ? RefusalReason::kNone
-                                                                      : RefusalReason::kMemoryLimit;
-  }
-  if (!has_memory_share(connection, SideTable::kCallReserveBytes + message_bytes)) {
+  const std::size_t byte_count = SideTable::kCallReserveBytes + message_bytes;
+  const std::size_t held_bytes = connection.side_table.get_charged_bytes();
+  if (memory_.can_use_reserve(method, byte_count, held_bytes)) return RefusalReason::kNone;
+  if (!memory_.has_room_for_message(byte_count, held_bytes)) {
     connection.transfers.is_slow = true;
     return RefusalReason::kMemoryLimit;
   }
-  return check_backlog(connection.transfers.is_slow, shared_state_.pushes, message_bytes);
+  return check_backlog(connection.transfers.is_slow && !is_control_method(method), shared_state_.pushes,
+                       message_bytes);
 }
 
-// Deferred calls count only when memory is scarce, because their responses rarely exist all at once.
+// Responses without a reservation count only when memory is scarce, because they rarely exist all at once.
 bool AdmissionController::has_response_memory(const ServerConnection& connection,
                                               const RegisteredMethod& method) const {
-  const std::size_t response_count = 1 + (memory_.is_half_full() ? method.deferred_call_count : 0);
-  return memory_.lease_response_bytes(response_count * method.estimate_response_bytes(),
-                                      connection.side_table.get_charged_bytes(), Quota::Share::kHalf);
+  const std::size_t response_bytes = method.estimate_response_bytes();
+  const std::size_t expected_bytes =
+      memory_.is_half_full() ? method.deferred_call_count * (response_bytes - method.reserved_response_bytes)
+                             : 0;
+  return memory_.has_room_for_response(response_bytes + expected_bytes,
+                                       connection.side_table.get_charged_bytes());
 }
 
 RefusalReason AdmissionController::check_pull(ServerConnection& connection, RegisteredMethod& method,
                                               std::size_t request_bytes) {
   if (!has_response_memory(connection, method)) {
     connection.transfers.is_slow = true;
-    return RefusalReason::kTransferBacklog;
+    return RefusalReason::kResponseMemoryLimit;
   }
+  const std::size_t response_bytes = method.response_estimate->get_bytes();
   // The responses of deferred calls are not in the backlog yet.
-  const auto expected_bytes = static_cast<double>(method.deferred_call_count * method.large_response_bytes);
+  const auto expected_bytes = static_cast<double>(method.deferred_call_count * response_bytes);
   // A call with a long request uses both directions, so its latest transfer in either one decides.
   const bool is_slow = connection.transfers.is_slow ||
                        (connection.transfers.has_slow_response && request_bytes <= kMaxShortTransferBytes);
-  return check_backlog(is_slow, shared_state_.pulls, method.large_response_bytes,
+  return check_backlog(is_slow, shared_state_.pulls, response_bytes,
                        BacklogLimiter::compute_rate(expected_bytes, method.latest_time_remaining));
 }
 

@@ -139,7 +139,7 @@ class AdmissionController {
   void charge_batch(ServerConnection& connection, TimePoint start_time);
   /// True if the responses of `method` are long, and their batches cost more than its handler.
   bool is_limited_by_response(const RegisteredMethod& method) const {
-    const std::size_t response_bytes = method.large_response_bytes;
+    const std::size_t response_bytes = method.response_estimate->get_bytes();
     const auto batch_count = static_cast<Duration::rep>(response_bytes / kMaxShortTransferBytes + 1);
     return response_bytes > kMaxShortTransferBytes &&
            method.inline_time < batch_count * batch_cost_.get_cost();
@@ -148,7 +148,6 @@ class AdmissionController {
   bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
   RefusalReason check_backlog(bool is_connection_slow, TransferBacklog& backlog, std::size_t message_bytes,
                               double expected_demand = 0) const;
-  bool has_memory_share(const ServerConnection& connection, std::size_t message_bytes) const;
 
   TimePoint now_;
   /// Of the current packet, and of that or an older one that it has overtaken.

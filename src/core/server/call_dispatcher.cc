@@ -34,8 +34,6 @@ inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t call_c
   if (sample_time != TimePoint{}) [[unlikely]]
     call_.record_sample(target, sample_time);
   admission_.record_run(target, call_count);
-  // A deferred call or a small response leaves the lease for a large response unused.
-  if (target.estimate_response_bytes() > 0) memory_.return_lease();
   context_.thread->slow_handlers.end_run(*context_.clock, admission_.get_time());
 }
 
@@ -59,8 +57,6 @@ inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Statu
     target.record_deferred_success(now - arrival_time, call.deadline - arrival_time, now);
   }
   const Reply* reply = call.get_reply();
-  if (reply != nullptr && reply->status == Status::kOk)
-    target.record_response(reply->payload.size(), context_.options.limits.max_message_bytes);
   if (call.sample_time != TimePoint{} && reply != nullptr && reply->execution == Execution::kExecuted)
     target.decay_response_estimate(call.sample_time);
   ServerMethodStatistics& statistics = *target.statistics;
@@ -73,7 +69,7 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
   admission_.begin_packet(get_connection(), arrival_time, now);
   context_.thread->statistics.server_queue_delay.record_duration(now - arrival_time);
   pull_budget_bytes_ = kMaxPulledBytesPerPacket;
-  is_closed_ = false;
+  is_closed_ = has_dropped_frame_ = false;
   call_.set_connection(get_connection());
   fingerprint_ = 0;
   decode_client_frames(frames, [this]<class Frame>(const Frame& frame) {
@@ -106,19 +102,18 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   if (target == nullptr) return RefusalReason::kUnknownMethod;
   if (is_at_deferral_limit(parameters.method)) return RefusalReason::kDeferredCallLimit;
   if (count_affordable_calls(parameters.method) == 0) return RefusalReason::kMemoryLimit;
-  if (is_control_method(parameters.method)) [[unlikely]]
-    return RefusalReason::kNone;
-  const RefusalReason reason =
-      admission_.check_call(get_connection(), *target, request_bytes, parameters.get_remaining_time());
+  const bool is_sheddable = !is_control_method(parameters.method);
+  const RefusalReason reason = is_sheddable ? admission_.check_call(get_connection(), *target, request_bytes,
+                                                                    parameters.get_remaining_time())
+                                            : RefusalReason::kNone;
   const std::size_t response_bytes = target->estimate_response_bytes();
-  if (reason != RefusalReason::kNone || response_bytes == 0) return reason;
-  if (!memory_.can_use_inspection_reserve(parameters.method, get_connection().side_table.get_charged_bytes()))
-    return admission_.check_pull(get_connection(), *target, request_bytes);
-  const std::size_t required_bytes = SideTable::kCallReserveBytes + response_bytes;
-  return memory_.lease_free_bytes(required_bytes, parameters.method) >= required_bytes ||
-                 memory_.is_nearly_empty()
-             ? RefusalReason::kNone
-             : RefusalReason::kMemoryLimit;
+  if (reason != RefusalReason::kNone || response_bytes == 0 ||
+      memory_.can_use_reserve(parameters.method, response_bytes,
+                              get_connection().side_table.get_charged_bytes()))
+    return reason;
+  if (is_sheddable) return admission_.check_pull(get_connection(), *target, request_bytes);
+  return admission_.has_response_memory(get_connection(), *target) ? RefusalReason::kNone
+                                                                   : RefusalReason::kResponseMemoryLimit;
 }
 
 bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
@@ -126,6 +121,13 @@ bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallPa
          (target.estimate_response_bytes() == 0 ||
           admission_.has_response_memory(get_connection(), target)) &&
          target.admit_deferred_call(parameters.get_remaining_time(), admission_.get_time());
+}
+
+inline std::span<SequenceState> CallDispatcher::cover_sequence(std::uint64_t sequence) {
+  SequenceWindow& window = get_connection().window;
+  if (window.needs_growth(sequence)) [[unlikely]]
+    has_dropped_frame_ |= !window.grow_states(sequence, memory_);
+  return window.find_states(sequence);
 }
 
 void CallDispatcher::refuse_call(std::uint64_t sequence, SequenceState& state, RefusalReason reason) {
@@ -145,7 +147,7 @@ void CallDispatcher::refuse_transfer(SideEntry& entry, RefusalReason reason) {
 void CallDispatcher::handle_frame(const RequestsFrame& frame) {
   for (RunReader<RequestEntry> requests(frame); !requests.is_finished();) {
     const std::uint64_t sequence = requests.get_sequence();
-    const std::span<SequenceState> states = get_connection().window.find_states(sequence);
+    const std::span<SequenceState> states = cover_sequence(sequence);
     const RequestEntry& request = requests.get_entry();
     if (states.empty() || states.front() != SequenceState::kUnseen) {
       ++statistics_.duplicate_requests;
@@ -216,7 +218,6 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   state = SequenceState::kAdmitted;
   SideEntry& entry = get_connection().side_table.create_entry(frame.sequence, memory_);
   get_connection().side_table.start_request(entry, std::move(request), memory_);
-  memory_.return_lease();  // execute_transfer leases the response again.
   const TimePoint arrival_time = admission_.get_arrival_time();
   admission_.track_transfer(get_connection(), entry,
                             {arrival_time, arrival_time + frame.parameters.get_remaining_time()});
@@ -232,7 +233,7 @@ void CallDispatcher::record_transfer_bytes(std::size_t byte_count) {
 void CallDispatcher::handle_frame(const PushFrame& frame) {
   record_transfer_bytes(frame.payload_bytes);
   SideEntry* entry = get_connection().side_table.find_entry(frame.sequence);
-  SequenceState* state = get_connection().window.find_state(frame.sequence);
+  SequenceState* state = cover_sequence(frame.sequence).data();
   if (entry == nullptr && state != nullptr && *state == SequenceState::kUnseen) {
     entry = admit_transfer(*state, frame);
     if (entry == nullptr) return;
@@ -278,11 +279,9 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   get_connection().side_table.clear_entry(entry, memory_);
   // Other messages may have filled the memory while the request arrived.
   if (const std::size_t response_bytes = target->estimate_response_bytes();
-      response_bytes > 0 &&
-      !memory_.lease_response_bytes(response_bytes, get_connection().side_table.get_charged_bytes(),
-                                    Quota::Share::kMost, /*has_entry=*/true)) {
-    count_refusal(parameters.method, RefusalReason::kTransferBacklog);
-    return refuse_transfer(entry, RefusalReason::kTransferBacklog);
+      response_bytes > 0 && !memory_.has_room_for_response(response_bytes)) {
+    count_refusal(parameters.method, RefusalReason::kResponseMemoryLimit);
+    return refuse_transfer(entry, RefusalReason::kResponseMemoryLimit);
   }
   const TimePoint sample_time = begin_run(*target);
   call_.set_parameters(parameters, admission_.get_arrival_time(), message.metadata.get_view());
@@ -331,7 +330,7 @@ void CallDispatcher::expire_transfers(TimePoint now) {
 
 void CallDispatcher::handle_frame(const CancelFrame& frame) {
   SideEntry* entry = get_connection().side_table.find_entry(frame.sequence);
-  SequenceState* state = get_connection().window.find_state(frame.sequence);
+  SequenceState* state = cover_sequence(frame.sequence).data();
   if (entry != nullptr && entry->request) return refuse_transfer(*entry, RefusalReason::kCancelled);
   if (entry == nullptr && state != nullptr && *state == SequenceState::kUnseen)
     return refuse_call(frame.sequence, *state, RefusalReason::kCancelled);
@@ -358,22 +357,20 @@ void CallDispatcher::handle_frame(const PathResponseFrame& frame) {
 void CallDispatcher::send_deferred_replies(TimePoint now) {
   mailbox_->take_calls(answered_calls_);
   for (DeferredCall* call : answered_calls_) {
-    memory_.refund_bytes(call->get_memory_bytes());
+    memory_.refund_bytes(call->get_overhead_bytes());
+    memory_.refund_message(call->memory.request_bytes);
     const Reply* reply = call->get_reply();
     Status status = reply != nullptr ? reply->status : Status::kHandlerAborted;
     // Only the end of its connection frees the entry of a running call.
     if (ServerConnection* connection = connections_.find_connection(call->connection_id)) {
       CRPC_ASSERT(call->entry->running_call == call);
       if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
-      status = outcomes_.record_reply(call->method, call->sequence, call->entry,
+      status = outcomes_.record_reply(call->sequence, call->entry,
                                       reply != nullptr ? *reply : make_missing_reply(call->exception_message),
                                       call->start_time, call->lifetime);
     }
-    if (call->get_pending_bytes() > 0) {
-      // In this order, so that a worker always counts the response.
-      memory_.publish_usage(mailbox_->get_published_memory());
-      mailbox_->get_published_memory().remove_pending_bytes(call->get_usage(), call->get_pending_bytes());
-    }
+    // After record_reply, so that a worker always counts the response.
+    if (call->get_pending_bytes() > 0) call->memory.account->large_bytes -= call->get_pending_bytes();
     count_deferred_reply(*call, status, now);
     admission_.get_deferred_calls().refund_amount(1);
     call->destroy_call(context_.pool);

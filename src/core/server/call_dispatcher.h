@@ -33,14 +33,14 @@ class CallDispatcher {
 
   /// Handles well-formed `frames` of the connection whose reply is open. Returns false if they close it.
   bool handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now);
+  /// True if the latest frames named a sequence for which the window had no memory. Their packet counts as
+  /// lost.
+  bool has_dropped_frame() const { return has_dropped_frame_; }
   /// Sends the replies in the mailbox, coalesced per connection.
   void send_deferred_replies(TimePoint now);
   /// Frees the discardable large messages that a silent client has left beyond their deadlines.
   void expire_transfers(TimePoint now);
   void share_deferring_methods(DeferringMethods& methods) { call_.share_deferring_methods(methods); }
-  void share_response_estimates(ResponseEstimateTable& estimates) {
-    methods_.share_response_estimates(estimates);
-  }
   /// Makes the next call pass the full admission check, even within the current datagram.
   void revoke_admission() { admitted_end_ = nullptr; }
 
@@ -60,6 +60,8 @@ class CallDispatcher {
   void handle_frame(const FingerprintFrame& frame) { fingerprint_ = frame.fingerprint; }
 
   ServerConnection& get_connection() const { return *replies_.get_connection(); }
+  /// As SequenceWindow::find_states, after the window has grown to a `sequence` that the client may use.
+  std::span<SequenceState> cover_sequence(std::uint64_t sequence);
   /// Returns null unless the running thread has `method`, under the name that the current frame calls.
   RegisteredMethod* find_target(MethodId method);
   /// False for a method that has always answered inline.
@@ -107,10 +109,11 @@ class CallDispatcher {
   /// Of the calls in the current frame, or zero.
   std::uint32_t fingerprint_ = 0;
   bool is_closed_ = false;
+  bool has_dropped_frame_ = false;
   /// The end of the states that execute_requests may use.
   SequenceState* admitted_end_ = nullptr;
 
-  MethodSet methods_{context_.thread};
+  MethodSet methods_{context_.thread, mailbox_->get_account().get_estimates()};
   HeldCallQueue held_calls_;
 };
 

@@ -115,8 +115,8 @@ void DeferredCall::send_reply(const Reply& reply) {
   reply_.error_code = reply.error_code;
   reply_.is_retry_exhausted = reply.is_retry_exhausted;
   if (!reply_storage_.empty()) reply_.storage = &reply_storage_;
-  if (get_pending_bytes() > 0)
-    mailbox_->get_published_memory().add_pending_bytes(get_usage(), get_pending_bytes());
+  if (get_pending_bytes() > 0) memory.account->large_bytes += get_pending_bytes();
+  if (reply.status == Status::kOk) memory.estimate->record_response(reply.payload.size());
   mailbox_->push_call(*this);
 }
 

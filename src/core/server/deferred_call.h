@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "core/admission/tracked_transfer.h"
-#include "core/server/published_memory.h"
+#include "core/server/memory_account.h"
 #include "crpc/server_call.h"
 #include "util/block_pool.h"
 #include "util/clock.h"
@@ -20,7 +20,7 @@ class DeferredCall;
 struct SideEntry;
 
 /// Carries answered calls from any thread to their endpoint, and outlives it while calls refer to it. Only
-/// push_call, get_time and get_published_memory are thread-safe.
+/// push_call and get_time are thread-safe.
 class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
  public:
   /// Marks the calling thread as the endpoint's, so that its own answers need no atomic operation.
@@ -40,10 +40,8 @@ class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
   };
 
   ReplyMailbox(std::shared_ptr<const Clock> clock, std::function<void()> wake_endpoint,
-               std::shared_ptr<PublishedMemory> published_memory)
-      : clock_(std::move(clock)),
-        wake_endpoint_(std::move(wake_endpoint)),
-        published_memory_(std::move(published_memory)) {}
+               std::shared_ptr<MemoryAccount> account)
+      : clock_(std::move(clock)), wake_endpoint_(std::move(wake_endpoint)), account_(std::move(account)) {}
 
   /// Returns the mailbox of the calls whose handlers the calling thread runs, or null.
   static ReplyMailbox* get_current() { return polled_mailbox; }
@@ -58,18 +56,18 @@ class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
   /// Frees the calls in the mailbox and every call pushed later. The endpoint must call it last.
   void close_mailbox();
   TimePoint get_time() const { return clock_->get_time(); }
-  PublishedMemory& get_published_memory() const { return *published_memory_; }
+  MemoryAccount& get_account() const { return *account_; }
 
   /// Of the call that a handler deferred last.
-  PublishedMemory::CallUsage get_latest_usage() const { return latest_usage_; }
-  void set_latest_usage(const PublishedMemory::CallUsage& usage) { latest_usage_ = usage; }
+  const CallMemory& get_latest_memory() const { return latest_memory_; }
+  void set_latest_memory(const CallMemory& memory) { latest_memory_ = memory; }
 
  private:
   static inline constinit thread_local ReplyMailbox* polled_mailbox = nullptr;
 
   alignas(64) std::shared_ptr<const Clock> clock_;
   std::function<void()> wake_endpoint_;
-  std::shared_ptr<PublishedMemory> published_memory_;
+  std::shared_ptr<MemoryAccount> account_;
   /// The DeferredCall that another thread pushed last, or this mailbox once it is closed.
   alignas(64) std::atomic<void*> shared_head_{nullptr};
   alignas(64) DeferredCall* local_head_ = nullptr;
@@ -79,7 +77,7 @@ class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
   /// ahead.
   std::array<const void*, 4> recent_links_{};
   std::size_t link_count_ = 0;
-  PublishedMemory::CallUsage latest_usage_;
+  CallMemory latest_memory_;
 };
 
 /// A call that was moved out of its handler. The application owns it until it answers; then the endpoint
@@ -97,18 +95,19 @@ class DeferredCall final : public CallContext {
   void mark_cancelled() { is_cancelled_.store(true, std::memory_order_relaxed); }
   /// A reply of up to this size, or of the request's size, needs no allocation.
   static constexpr std::size_t kMinTrailingBytes = 512;
-  std::size_t get_memory_bytes() const {
-    return sizeof(*this) + trailing_bytes_ + request_storage_.size() + metadata_storage_.size();
+  /// Returns what the call is charged beside `memory.request_bytes`. The two cover any small answer that
+  /// replaces it.
+  std::size_t get_overhead_bytes() const {
+    constexpr std::size_t kMaxAnswerBytes = sizeof(AnswerEntry) + kMaxSmallMessageBytes;
+    return std::max(sizeof(*this) + trailing_bytes_ + metadata_storage_.size(),
+                    kMaxAnswerBytes - std::min(kMaxAnswerBytes, memory.request_bytes));
   }
   /// Returns null if the call was dropped. Valid once the call has left the mailbox.
   const Reply* get_reply() const { return is_dropped_ ? nullptr : &reply_; }
-  /// What send_reply has added to the pending bytes of PublishedMemory.
-  std::size_t get_pending_bytes() const {
-    return reply_storage_.size() > kMaxSmallMessageBytes ? reply_storage_.size() : 0;
-  }
-  PublishedMemory::CallUsage get_usage() const { return {connection_usage, request_storage_.size()}; }
+  /// What send_reply has added to MemoryAccount::large_bytes, so that workers count the response at once.
+  std::size_t get_pending_bytes() const { return memory.count_unreserved_bytes(reply_storage_.size()); }
 
-  PublishedMemory::ConnectionUsage* connection_usage = nullptr;
+  CallMemory memory;
   // Used by the endpoint's thread only.
   std::uint64_t connection_id = 0;
   std::uint64_t sequence = 0;

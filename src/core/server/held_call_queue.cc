@@ -54,7 +54,7 @@ HeldCallId HeldCallQueue::hold_call(ServerCall& call) {
   CRPC_ASSERT(&get_socket(call) == this && get_holder() != nullptr);
   has_new_calls_ = true;
   get_state().holder = get_holder();
-  if (get_context(call) == &call_ && call_.get_entry() == nullptr) [[likely]] {
+  if (get_context(call) == &call_ && call_.can_hold()) [[likely]] {
     const HeldCallId id = hold_inline_call();
     release_context(call);
     return id;

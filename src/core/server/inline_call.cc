@@ -13,11 +13,9 @@ void InlineCall::send_reply(const Reply& reply) {
     replies_.write_new_answer(sequence_, AnswerKind::kResponse, reply.payload);
   } else {
     progress_ = Progress::kAnswered;
-    const Status status =
-        outcomes_.record_reply(method, sequence_, entry_, reply, start_time_, get_lifetime());
+    const Status status = outcomes_.record_reply(sequence_, entry_, reply, start_time_, get_lifetime());
     target_->statistics->count_calls(status);
-    if (reply.status == Status::kOk)
-      target_->record_response(reply.payload.size(), context_.options.limits.max_message_bytes);
+    if (reply.status == Status::kOk) target_->response_estimate->record_response(reply.payload.size());
   }
 }
 
@@ -32,13 +30,13 @@ CallContext* InlineCall::defer_call() {
   call.entry = entry_;
   call.start_time = start_time_;
   call.lifetime = get_lifetime();
+  call.memory = {&mailbox_->get_account(), target_->response_estimate, target_->reserved_response_bytes,
+                 call.request_storage != nullptr ? call.request.size() : 0};
+  mailbox_->set_latest_memory(call.memory);
   connection.side_table.store_running_call(*entry_, call, memory_);
-  memory_.charge_bytes(call.get_memory_bytes());
-  call.connection_usage = &connection.side_table.publish_usage(mailbox_->get_published_memory());
-  mailbox_->set_latest_usage(call.get_usage());
-  // A worker can check the call before this poll ends.
-  if (target_->estimate_response_bytes() > 0 || request_storage != nullptr)
-    memory_.publish_usage(mailbox_->get_published_memory());
+  // The call can outlive its connection, so the side table does not account for it.
+  memory_.charge_bytes(call.get_overhead_bytes());
+  memory_.charge_message(call.memory.request_bytes);
   count_deferral();
   progress_ = Progress::kDeferred;
   replies_.write_deferral(*entry_, is_new_call);

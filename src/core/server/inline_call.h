@@ -82,6 +82,9 @@ class InlineCall final : public CallContext {
   }
 
   std::uint64_t get_sequence() const { return sequence_; }
+  /// False if the running call needs a side-table entry: for its timing, its request or its reserved
+  /// response.
+  bool can_hold() const { return entry_ == nullptr && target_->reserved_response_bytes == 0; }
   /// Returns null unless the side table has the running call.
   SideEntry* get_entry() const { return entry_; }
   CallLifetime get_lifetime() const { return {arrival_time_, deadline, has_discard_flag_}; }

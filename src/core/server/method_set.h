@@ -8,11 +8,9 @@ namespace crpc::detail {
 /// Joins what one socket has measured of each method with the handler and the metrics of the running thread.
 class MethodSet {
  public:
-  /// `thread` refers to the running thread.
-  explicit MethodSet(ThreadContext* const& thread) : thread_(thread) {}
-
-  /// Call it first. `estimates` outlives the set.
-  void share_response_estimates(ResponseEstimateTable& estimates) { shared_estimates_ = &estimates; }
+  /// `thread` refers to the running thread. `estimates` outlives the set.
+  MethodSet(ThreadContext* const& thread, ResponseEstimateTable& estimates)
+      : thread_(thread), estimates_(estimates) {}
 
   /// Returns null unless the running thread has a handler for `method`.
   RegisteredMethod* find_entry(MethodId method) {
@@ -23,6 +21,7 @@ class MethodSet {
       entry = &add_entry(method);
     entry->handler = &registration->handler;
     entry->statistics = registration->statistics;
+    entry->reserved_response_bytes = registration->reserved_response_bytes;
     return entry;
   }
   /// For a method that has run before, perhaps on another thread. The result may have no handler.
@@ -38,14 +37,13 @@ class MethodSet {
  private:
   [[gnu::noinline]] RegisteredMethod& add_entry(MethodId method) {
     RegisteredMethod& entry = methods_.set_entry(method, {});
-    if (shared_estimates_ != nullptr)
-      entry.shared_estimate = &shared_estimates_->find_or_add_estimate(method);
+    entry.response_estimate = &estimates_.find_or_add_estimate(method);
     return entry;
   }
 
   ThreadContext* const& thread_;
+  ResponseEstimateTable& estimates_;
   MethodTable<RegisteredMethod> methods_;
-  ResponseEstimateTable* shared_estimates_ = nullptr;
 };
 
 }  // namespace crpc::detail

@@ -10,14 +10,14 @@ Reply make_missing_reply(std::string_view exception_message) {
   return make_abort_reply(exception_message.empty() ? kDroppedCallMessage : exception_message);
 }
 
-Status OutcomeRecorder::record_reply(MethodId method, std::uint64_t sequence, SideEntry* entry,
-                                     const Reply& reply, TimePoint start_time, const CallLifetime& lifetime) {
+Status OutcomeRecorder::record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
+                                     TimePoint start_time, const CallLifetime& lifetime) {
   if (entry != nullptr && start_time != TimePoint{})
     entry->handler_ticks = encode_ticks<4>(std::max(kTick, context_.clock->get_time() - start_time));
   if (reply.status != Status::kOk) {
     record_failure(sequence, entry, reply);
   } else if (reply.payload.size() > replies_.get_connection()->channel.get_small_message_limit()) {
-    return record_large_response(method, sequence, entry, reply, lifetime);
+    return record_large_response(sequence, entry, reply, lifetime);
   } else {
     record_answer(sequence, entry, AnswerKind::kResponse, reply.payload);
   }
@@ -57,8 +57,8 @@ void OutcomeRecorder::discard_expired_response(SideEntry& entry) {
   record_failure(entry.sequence, &entry, {Status::kTimeout, Execution::kExecuted, as_bytes(message)});
 }
 
-Status OutcomeRecorder::record_large_response(MethodId method, std::uint64_t sequence, SideEntry* entry,
-                                              const Reply& reply, const CallLifetime& lifetime) {
+Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
+                                              const CallLifetime& lifetime) {
   ServerConnection& connection = *replies_.get_connection();
   const std::size_t response_bytes = reply.payload.size();
   // Not kServerOverloaded, which invites the caller to repeat a call that has run.
@@ -73,16 +73,6 @@ Status OutcomeRecorder::record_large_response(MethodId method, std::uint64_t seq
         fmt::format("the connection's max_message_bytes is {}", connection.channel.max_message_bytes));
   replies_.end_run();
   if (entry == nullptr) entry = &connection.side_table.create_entry(sequence, memory_);
-  connection.side_table.clear_entry(*entry, memory_);
-  const std::size_t required_bytes = response_bytes + replies_.get_unretained_bytes();
-  const std::size_t held_bytes = connection.side_table.get_charged_bytes();
-  // Deferred calls are admitted before their responses exist, so one connection could fill the memory.
-  const bool has_room = memory_.can_use_inspection_reserve(method, held_bytes)
-                            ? memory_.lease_free_bytes(required_bytes, method) >= required_bytes
-                            : memory_.has_room_for_message(response_bytes, held_bytes);
-  if (!has_room)
-    return discard_response(
-        fmt::format("max_server_memory_bytes is {}", context_.options.limits.max_server_memory_bytes));
   Buffer response;
   try {
     response = reply.storage != nullptr ? *reply.storage : Buffer::copy_from(reply.payload);

@@ -22,21 +22,13 @@ struct RegisteredMethod {
     inline_time = smooth_handler_time(inline_time, sample);
     max_run_calls = static_cast<std::size_t>(kClockInterval / std::max(inline_time, Duration(1))) + 1;
   }
-  /// A response over `max_message_bytes` is never stored, so it predicts no need for memory.
-  void record_response(std::size_t payload_bytes, std::size_t max_message_bytes) {
-    if (payload_bytes <= kMaxSmallMessageBytes || payload_bytes > max_message_bytes) return;
-    large_response_bytes = std::max(large_response_bytes, payload_bytes);
-    recent_response_bytes = std::max(recent_response_bytes, payload_bytes);
-    if (shared_estimate != nullptr) shared_estimate->record_response(payload_bytes);
-  }
   /// Follows the answer to a call that was sampled at `sample_time`.
-  void decay_response_estimate(TimePoint sample_time) {
-    large_response_bytes = std::max(large_response_bytes * 7 / 8, std::exchange(recent_response_bytes, 0));
-    if (shared_estimate != nullptr) shared_estimate->decay_estimate(sample_time, kMinSampleInterval);
+  void decay_response_estimate(TimePoint sample_time) const {
+    response_estimate->decay_estimate(sample_time, kMinSampleInterval);
   }
   /// Returns the memory that the next response may need, or zero if it is expected to be small.
   std::size_t estimate_response_bytes() const {
-    return std::max(large_response_bytes, shared_estimate != nullptr ? shared_estimate->get_bytes() : 0);
+    return std::max(reserved_response_bytes, response_estimate->get_bytes());
   }
   /// A deferred call that arrived with `timeout` remaining has succeeded after `latency`.
   void record_deferred_success(Duration latency, Duration timeout, TimePoint now) {
@@ -67,12 +59,9 @@ struct RegisteredMethod {
   Duration inline_time{};
   /// The calls that take about kClockInterval.
   std::size_t max_run_calls = 1;
-  /// A maximum of the large responses that decays with each answered sample, and the maximum since the
-  /// latest.
-  std::size_t large_response_bytes = 0;
-  std::size_t recent_response_bytes = 0;
-  /// Null unless the server has several sockets.
-  SharedResponseEstimate* shared_estimate = nullptr;
+  ResponseEstimate* response_estimate = nullptr;
+  /// MethodOptions::max_response_bytes if that is large, and otherwise zero.
+  std::size_t reserved_response_bytes = 0;
   /// Its deferred calls, which wait in a queue of the application.
   std::size_t deferred_call_count = 0;
   /// Of the latest admitted call. It stands for the timeouts of the deferred calls, which do not keep theirs.

@@ -290,6 +290,7 @@ Refusal ReplyWriter::describe_refusal(RefusalReason reason) const {
     case RefusalReason::kRequestTooLarge:
       return {reason, connection_->channel.max_message_bytes};
     case RefusalReason::kMemoryLimit:
+    case RefusalReason::kResponseMemoryLimit:
       return {reason, limits.max_server_memory_bytes};
     case RefusalReason::kDeferredCallLimit:
       return {reason, limits.max_deferred_calls};

@@ -8,7 +8,7 @@
 namespace crpc::detail {
 
 void SequenceWindow::forget_sequences(std::uint64_t watermark, ServerMemory& memory) {
-  const std::size_t count = std::min(watermark - watermark_, mask_ + 1);
+  const std::size_t count = std::min<std::uint64_t>(watermark - watermark_, mask_ + 1);
   const std::size_t first_index = watermark_ & mask_;
   const std::size_t count_before_wrap = std::min(count, mask_ + 1 - first_index);
   std::memset(states_ + first_index, 0, count_before_wrap);
@@ -20,21 +20,40 @@ void SequenceWindow::forget_sequences(std::uint64_t watermark, ServerMemory& mem
   }
 }
 
-void SequenceWindow::grow_window(unsigned order, ServerMemory& memory) {
-  std::size_t size = mask_ + 1;
-  while (size < std::size_t{1} << std::min(order, kMaxWindowOrder) && memory.reserve_window_bytes(size))
-    size *= 2;
-  if (size == mask_ + 1) return;
+void SequenceWindow::raise_order(unsigned order, const ServerMemory& memory) {
+  const std::size_t max_size = mask_ + 1 + memory.get_free_window_bytes();
+  while (order_ < std::min(order, kMaxWindowOrder) && std::size_t{2} << order_ <= max_size) ++order_;
+}
+
+bool SequenceWindow::grow_states(std::uint64_t sequence, ServerMemory& memory) {
+  const std::uint32_t size = std::bit_ceil(static_cast<std::uint32_t>(sequence - watermark_ + 1));
+  if (size > mask_ + 1 + memory.get_free_window_bytes()) return false;
+  resize_states(size, memory);
+  return true;
+}
+
+void SequenceWindow::shrink_states(std::uint32_t size, ServerMemory& memory) {
+  for (std::uint64_t sequence = watermark_ + size; sequence <= watermark_ + mask_;) {
+    const std::span<SequenceState> states = find_states(sequence);
+    if (std::ranges::any_of(states, [](SequenceState state) { return state != SequenceState::kUnseen; }))
+      return;
+    sequence += states.size();
+  }
+  resize_states(size, memory);
+}
+
+void SequenceWindow::resize_states(std::uint32_t size, ServerMemory& memory) {
   auto states = std::make_unique<SequenceState[]>(size);
-  for (std::uint64_t sequence = watermark_; sequence <= watermark_ + mask_; ++sequence)
+  for (std::uint64_t sequence = watermark_; sequence <= watermark_ + std::min(mask_, size - 1); ++sequence)
     states[sequence & (size - 1)] = states_[sequence & mask_];
   replace_states(states.release());
+  memory.resize_window(mask_ + 1, size);
   mask_ = size - 1;
 }
 
 void SequenceWindow::free_memory(ServerMemory& memory) {
   forget_sequences(~std::uint64_t{0}, memory);
-  memory.refund_window_bytes(get_grown_bytes());
+  memory.resize_window(get_grown_bytes(), 0);
 }
 
 void SequenceWindow::retain_answers(const AnswersFrame& run, std::uint64_t end_sequence,

@@ -20,7 +20,8 @@ enum class SequenceState : std::uint8_t {
 };
 
 /// The duplicate check of one connection: a state for each sequence from the watermark on, and the blocks of
-/// answers that the watermark has not passed.
+/// answers that the watermark has not passed. The states take memory only as far as the client uses its
+/// window.
 class SequenceWindow {
  public:
   /// Charged for each block: its index entry, and the smallest allocation.
@@ -32,19 +33,20 @@ class SequenceWindow {
   ~SequenceWindow() { replace_states(nullptr); }
 
   std::uint64_t get_watermark() const { return watermark_; }
-  unsigned get_order() const { return static_cast<unsigned>(std::countr_one(mask_)); }
+  /// The client may use 2^order sequences from the watermark on. The order never decreases.
+  unsigned get_order() const { return order_; }
   /// True if the watermark has passed every call that arrived. It reads the whole window.
   bool is_empty() const {
     return std::all_of(states_, states_ + mask_ + 1,
                        [](SequenceState state) { return state == SequenceState::kUnseen; });
   }
 
-  /// Returns null if `sequence` is below the watermark or beyond the window. No such call is admitted.
+  /// Returns null if `sequence` is below the watermark or beyond the states. No such call is admitted.
   SequenceState* find_state(std::uint64_t sequence) const {
     return sequence - watermark_ <= mask_ ? &states_[sequence & mask_] : nullptr;
   }
 
-  /// Returns the states from `sequence` on, as far as they are in the window and contiguous in memory.
+  /// Returns the states from `sequence` on, as far as they exist and are contiguous in memory.
   std::span<SequenceState> find_states(std::uint64_t sequence) const {
     const std::uint64_t offset = sequence - watermark_;
     if (offset > mask_) return {};
@@ -65,8 +67,21 @@ class SequenceWindow {
   void advance_watermark(std::uint64_t watermark, ServerMemory& memory) {
     if (watermark > watermark_) forget_sequences(watermark, memory);
   }
-  /// Grows the window towards 2^`order` sequences, as far as `memory` allows.
-  void grow_window(unsigned order, ServerMemory& memory);
+  /// The client asks for 2^`order` sequences. Grants them if their states would fit `memory`, or frees the
+  /// states of an earlier peak.
+  void apply_demand(unsigned order, ServerMemory& memory) {
+    if (order > order_) [[unlikely]]
+      raise_order(order, memory);
+    order = std::max(order, kMinShrunkOrder);
+    if (order < kMaxWindowOrder && mask_ >> order > 1) [[unlikely]]
+      shrink_states(1U << order, memory);
+  }
+  /// True if the client may use `sequence`, which has no state yet.
+  bool needs_growth(std::uint64_t sequence) const {
+    return sequence - watermark_ > mask_ && (sequence - watermark_) >> order_ == 0;
+  }
+  /// Returns false if `memory` has no room, because other windows have grown since the grant.
+  bool grow_states(std::uint64_t sequence, ServerMemory& memory);
   /// Frees the index of the blocks if there are none. For a connection that has become idle.
   void trim_memory() {
     if (blocks_.empty()) blocks_ = {};
@@ -80,6 +95,9 @@ class SequenceWindow {
   const AnswerEntry* find_answer(std::uint64_t sequence) const;
 
  private:
+  /// Smaller windows would free and allocate their states with every burst.
+  static constexpr unsigned kMinShrunkOrder = 6;
+
   struct Block {
     std::uint64_t first_sequence : 48;
     std::uint64_t byte_count : 16;
@@ -88,6 +106,10 @@ class SequenceWindow {
   };
 
   void forget_sequences(std::uint64_t watermark, ServerMemory& memory);
+  void raise_order(unsigned order, const ServerMemory& memory);
+  /// Does nothing while a sequence beyond `size` states is in use.
+  void shrink_states(std::uint32_t size, ServerMemory& memory);
+  void resize_states(std::uint32_t size, ServerMemory& memory);
   void replace_states(SequenceState* states) {
     if (states_ != initial_states_.data()) delete[] states_;
     states_ = states;
@@ -96,7 +118,8 @@ class SequenceWindow {
 
   std::array<SequenceState, 1U << kInitialWindowOrder> initial_states_{};
   std::uint64_t watermark_ = 0;
-  std::uint64_t mask_ = (1U << kInitialWindowOrder) - 1;
+  std::uint32_t mask_ = (1U << kInitialWindowOrder) - 1;
+  std::uint8_t order_ = kInitialWindowOrder;
   /// Owned once the window has grown. A server has a window per connection, so a second pointer would count.
   SequenceState* states_ = initial_states_.data();
   /// In order of sequence. A connection with one call at a time needs only one element.

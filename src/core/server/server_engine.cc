@@ -18,6 +18,13 @@ bool follows_missing_key_offer(const ServerConnection& connection, const ClientH
          (!connection.key_offer || packet_number > connection.key_offer->get_packet_number());
 }
 
+std::shared_ptr<MemoryAccount> share_memory_account(const Limits& limits, ServerGroup* group,
+                                                    std::size_t socket_index) {
+  if (group != nullptr) return group->share_memory_account(socket_index, limits);
+  return std::make_shared<MemoryAccount>(limits.max_server_memory_bytes,
+                                         std::make_shared<ResponseEstimateTable>(limits.max_message_bytes));
+}
+
 }  // namespace
 
 ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGroup>& group,
@@ -25,25 +32,21 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
     : context_(context),
       group_(group),
       socket_index_(socket_index),
-      mailbox_(std::make_shared<ReplyMailbox>(context.clock, wake_endpoint,
-                                              group ? group->get_quota_totals(socket_index).published_memory
-                                                    : std::make_shared<PublishedMemory>())),
-      memory_(context.pool, context.statistics.server_memory_bytes,
-              context.options.limits.max_server_memory_bytes),
+      mailbox_(std::make_shared<ReplyMailbox>(
+          context.clock, wake_endpoint,
+          share_memory_account(context.options.limits, group.get(), socket_index))),
+      memory_(context.pool, context.statistics.server_memory_bytes, mailbox_->get_account(),
+              group ? group->count_home_sockets() : 1),
       connections_(context, memory_, group, socket_index),
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, memory_, connections_, batch_delay_),
       admission_(context, memory_, connections_, batch_delay_, group.get()),
       dispatcher_(context, memory_, connections_, replies_, admission_, mailbox_, wake_endpoint) {
-  memory_.publish_usage(mailbox_->get_published_memory());
   if (!group) return;
   context.server_link = LinkMeterPort({group, &group->get_link_meter()});
   get_inbox().set_wake_callback(wake_endpoint);
-  ServerGroup::QuotaTotals& totals = group->get_quota_totals(socket_index);
-  memory_.share_limit(totals.memory_bytes, totals.window_bytes, group->count_home_sockets());
-  admission_.get_deferred_calls().share_limit(totals.deferred_calls);
+  admission_.get_deferred_calls().share_limit(group->get_quota_totals(socket_index).deferred_calls);
   dispatcher_.share_deferring_methods(group->get_deferring_methods());
-  dispatcher_.share_response_estimates(group->get_response_estimates());
 }
 
 ServerEngine::~ServerEngine() {
@@ -195,7 +198,7 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
         *connection, *read_layout<KeyOfferFrame>(frames.subspan(1)), header, packet.packet_number));
   }
   const bool is_open = dispatcher_.handle_frames(frames, arrival_time, now);
-  packets.mark_received(packet.packet_number);
+  if (!dispatcher_.has_dropped_frame()) packets.mark_received(packet.packet_number);
   const bool is_bulk = context_.server_bulk_delay.get_byte_count() != previous_bulk_bytes;
   if (is_new_batch) {
     if (is_bulk) {
@@ -240,11 +243,7 @@ inline void ServerEngine::prepare_reply(ServerConnection& connection, const Clie
     replies_.begin_reply(connection);
     connections_.record_activity(connection, now);
   }
-  const std::uint8_t window_order = header.window_order % ClientHeader::kKeyOfferParityFlag;
-  if (window_order > connection.window.get_order()) [[unlikely]] {
-    replies_.end_run();
-    connection.window.grow_window(window_order, memory_);
-  }
+  connection.window.apply_demand(header.window_order % ClientHeader::kKeyOfferParityFlag, memory_);
 }
 
 bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
@@ -262,7 +261,7 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   if (receive_horizon >= drain_monitor_.get_check_time() && drain_notice_ids_.empty())
     drain_monitor_.check_connections(connections_, receive_horizon);
   if (receive_horizon >= notice_time_) send_drain_notices();
-  memory_.publish_usage(mailbox_->get_published_memory());
+  memory_.return_lease();
   const bool has_hellos = handshakes_.run_key_exchanges(receive_horizon);
   return has_replies || has_hellos;
 }

@@ -10,10 +10,10 @@
 #include "core/congestion/batch_delay_controller.h"
 #include "core/congestion/link_meter.h"
 #include "core/server/deferring_methods.h"
-#include "core/server/published_memory.h"
-#include "core/server/response_estimate.h"
+#include "core/server/memory_account.h"
 #include "core/server/socket_balancer.h"
 #include "core/server/socket_inbox.h"
+#include "crpc/options.h"
 #include "util/entropy.h"
 
 namespace crpc::detail {
@@ -26,10 +26,8 @@ class ServerGroup {
  public:
   /// The sums of the leases of a thread's home sockets; see Quota.
   struct alignas(64) QuotaTotals {
-    std::atomic<std::size_t> memory_bytes{0};
-    std::atomic<std::size_t> window_bytes{0};
     std::atomic<std::size_t> deferred_calls{0};
-    std::shared_ptr<PublishedMemory> published_memory = std::make_shared<PublishedMemory>();
+    std::shared_ptr<MemoryAccount> memory;
   };
 
   /// `socket_count` is a multiple of `thread_count`.
@@ -59,7 +57,16 @@ class ServerGroup {
   SharedAdmissionState& get_admission_state() { return admission_state_; }
   LinkMeter& get_link_meter() { return link_meter_; }
   DeferringMethods& get_deferring_methods() { return deferring_methods_; }
-  ResponseEstimateTable& get_response_estimates() { return response_estimates_; }
+  /// Returns the account of the socket's home thread, which the first call creates. Only for the construction
+  /// of the sockets.
+  std::shared_ptr<MemoryAccount> share_memory_account(std::size_t socket_index, const Limits& limits) {
+    if (!response_estimates_)
+      response_estimates_ = std::make_shared<ResponseEstimateTable>(limits.max_message_bytes);
+    std::shared_ptr<MemoryAccount>& account = get_quota_totals(socket_index).memory;
+    if (!account)
+      account = std::make_shared<MemoryAccount>(limits.max_server_memory_bytes, response_estimates_);
+    return account;
+  }
 
   /// True if every socket has its share of max_connections.
   bool is_full();
@@ -81,7 +88,7 @@ class ServerGroup {
   std::vector<SocketInbox> inboxes_;
   std::vector<QuotaTotals> quota_totals_;
   DeferringMethods deferring_methods_;
-  ResponseEstimateTable response_estimates_;
+  std::shared_ptr<ResponseEstimateTable> response_estimates_;
   alignas(64) SharedAdmissionState admission_state_;
   LinkMeter link_meter_;
   alignas(64) std::mutex batch_delay_mutex_;

@@ -4,77 +4,74 @@
 
 #include "core/admission/quota.h"
 #include "core/server/call_holder.h"
-#include "core/server/published_memory.h"
+#include "core/server/memory_account.h"
 #include "crpc/builtin_methods.h"
 #include "util/assert.h"
 #include "util/block_pool.h"
 
 namespace crpc::detail {
 
-/// Allocates and accounts for what the server keeps on behalf of its clients.
+/// Allocates what one socket keeps on behalf of its clients, and charges it to a MemoryAccount.
 class ServerMemory {
  public:
-  /// At least the size of the SideEntry that holds a large response.
-  static constexpr std::size_t kResponseEntryBytes = 256;
-
-  ServerMemory(BlockPool& pool, Counter& gauge, std::size_t max_bytes)
-      : pool_(pool), call_bytes_(max_bytes, gauge) {}
-
-  /// Shares the limit among `sharer_count` sockets; see Quota. `total_window_bytes` is the part of
-  /// `total_bytes` that their sequence windows hold.
-  void share_limit(std::atomic<std::size_t>& total_bytes, std::atomic<std::size_t>& total_window_bytes,
-                   std::size_t sharer_count) {
-    call_bytes_.share_limit(total_bytes);
-    total_window_bytes_ = &total_window_bytes;
-    max_window_bytes_ /= sharer_count;
-    slack_bytes_ = (sharer_count - 1) * call_bytes_.get_lease_slack();
-  }
-  void return_lease() { call_bytes_.return_lease(); }
-  void publish_usage(PublishedMemory& destination) const {
-    destination.publish_usage(get_used_bytes(), get_capacity_bytes(), slack_bytes_, get_reserve_bytes());
+  /// `account` outlives this object, and has `sharer_count` sockets.
+  ServerMemory(BlockPool& pool, Counter& gauge, MemoryAccount& account, std::size_t sharer_count)
+      : pool_(pool),
+        gauge_(gauge),
+        account_(account),
+        small_bytes_(account.get_limit_bytes(), gauge),
+        free_window_bytes_(account.get_reserve_bytes() / sharer_count) {
+    small_bytes_.share_limit(account.small_bytes);
   }
 
-  /// Returns how much calls of `method` may allocate: `byte_count` or more, if that is free. The last part of
-  /// the limit is for the inspection methods, with which an operator finds what holds the rest.
+  void return_lease() { small_bytes_.return_lease(); }
+
+  /// True for the methods that may use the last part of the limit. An operator needs them to find what holds
+  /// the rest, and a replicated service to stay alive.
+  static bool is_privileged(MethodId method) {
+    return is_inspection_method(method) || is_control_method(method);
+  }
+
+  /// Returns how much small calls of `method` may allocate: `byte_count` or more, if that is free. Responses
+  /// beyond the limit do not take their reserve.
   std::size_t lease_free_bytes(std::size_t byte_count, MethodId method) const {
-    return call_bytes_.lease_free_amount(byte_count, is_inspection_method(method) || is_control_method(method)
-                                                         ? 0
-                                                         : inspection_reserve_bytes_);
+    const std::size_t large_bytes =
+        std::min(get_large_bytes(), account_.get_limit_bytes() - account_.get_reserve_bytes());
+    return small_bytes_.lease_free_amount(byte_count,
+                                          large_bytes + (is_privileged(method) ? 0 : privileged_bytes_));
   }
   /// What calls hold, in the sockets that share the limit too.
-  std::size_t get_used_bytes() const {
-    const std::size_t total_bytes = call_bytes_.get_total_amount();
-    return total_bytes - std::min(total_bytes, get_total_window_bytes());
+  std::size_t get_used_bytes() const { return small_bytes_.get_total_amount() + get_large_bytes(); }
+  bool is_half_full() const { return get_used_bytes() >= account_.get_limit_bytes() / 2; }
+
+  // A connection must leave as much free as it holds, which is `held_bytes`, so it gets about half of the
+  // limit.
+  bool has_room_for_message(std::size_t byte_count, std::size_t held_bytes = 0) const {
+    return account_.admits_message(get_used_bytes(), byte_count + held_bytes);
   }
-  /// `held_bytes` is what the message's connection already holds. Large messages leave a sixteenth of the
-  /// limit to small calls.
-  bool has_room_for_message(std::size_t byte_count, std::size_t held_bytes = 0,
-                            Quota::Share share = Quota::Share::kMost) const {
-    return call_bytes_.has_room(byte_count, held_bytes, share, get_reserve_bytes());
+  bool has_room_for_response(std::size_t byte_count, std::size_t held_bytes = 0) const {
+    return account_.admits_response(get_used_bytes(), byte_count + held_bytes);
   }
-  /// Precedes a handler. Returns false if its response of `response_bytes` is expected to find no room.
-  /// `has_entry` is true if the call's SideEntry is already charged.
-  bool lease_response_bytes(std::size_t response_bytes, std::size_t held_bytes, Quota::Share share,
-                            bool has_entry = false) const {
-    const std::size_t byte_count = response_bytes + (has_entry ? 0 : kResponseEntryBytes);
-    if (has_room_for_message(byte_count + slack_bytes_, held_bytes, share)) return true;
-    if (!is_nearly_empty()) return false;
-    // Only a call that runs lowers the estimate, so one that no server state satisfies must refuse no call
-    // here.
-    return has_room_for_message(byte_count, held_bytes) ||
-           response_bytes + kResponseEntryBytes > get_capacity_bytes();
-  }
-  /// True if a large response of `method` may take any free memory. A connection that holds much, as
-  /// `held_bytes`, has the limits of other large messages, so that it leaves the reserve for small calls.
-  bool can_use_inspection_reserve(MethodId method, std::size_t held_bytes) const {
-    return is_inspection_method(method) && held_bytes <= inspection_reserve_bytes_ / 8;
+  /// True if a large message of `method` may use the reserve of small calls. A connection that holds much may
+  /// not.
+  bool can_use_reserve(MethodId method, std::size_t byte_count, std::size_t held_bytes) const {
+    return is_privileged(method) && held_bytes <= privileged_bytes_ / 8 &&
+           get_used_bytes() + byte_count <= account_.get_limit_bytes();
   }
 
-  bool is_nearly_empty() const { return get_used_bytes() < get_reserve_bytes(); }
-  bool is_half_full() const { return get_used_bytes() >= call_bytes_.get_limit() / 2; }
-
-  void charge_bytes(std::size_t byte_count) { call_bytes_.charge_amount(byte_count); }
-  void refund_bytes(std::size_t byte_count) { call_bytes_.refund_amount(byte_count); }
+  void charge_bytes(std::size_t byte_count) { small_bytes_.charge_amount(byte_count); }
+  void refund_bytes(std::size_t byte_count) { small_bytes_.refund_amount(byte_count); }
+  /// These two are for a message of any size.
+  void charge_message(std::size_t byte_count) {
+    if (byte_count <= kMaxSmallMessageBytes) return charge_bytes(byte_count);
+    gauge_ += byte_count;
+    account_.large_bytes += byte_count;
+  }
+  void refund_message(std::size_t byte_count) {
+    if (byte_count <= kMaxSmallMessageBytes) return refund_bytes(byte_count);
+    gauge_ -= byte_count;
+    account_.large_bytes -= byte_count;
+  }
 
   std::byte* allocate_block(std::size_t byte_count) {
     charge_bytes(byte_count);
@@ -85,44 +82,25 @@ class ServerMemory {
     pool_.free_block(block, byte_count);
   }
 
-  /// Sequence windows never shrink, so together they get at most a sixteenth of the limit.
-  bool reserve_window_bytes(std::size_t byte_count) {
-    if (window_bytes_ + byte_count > max_window_bytes_ || !has_room_for_message(byte_count)) return false;
-    window_bytes_ += byte_count;
-    if (total_window_bytes_ != nullptr) *total_window_bytes_ += byte_count;
-    call_bytes_.reserve_amount(byte_count);
-    return true;
-  }
-  void refund_window_bytes(std::size_t byte_count) {
-    CRPC_ASSERT(byte_count <= window_bytes_);
-    window_bytes_ -= byte_count;
-    if (total_window_bytes_ != nullptr) *total_window_bytes_ -= byte_count;
-    call_bytes_.unreserve_amount(byte_count);
+  /// Sequence windows have a budget beside the limit, so that a full server can still record refusals.
+  std::size_t get_free_window_bytes() const { return free_window_bytes_; }
+  void resize_window(std::size_t old_bytes, std::size_t new_bytes) {
+    CRPC_ASSERT(new_bytes <= free_window_bytes_ + old_bytes);
+    free_window_bytes_ = free_window_bytes_ + old_bytes - new_bytes;
   }
 
  private:
   /// Holds a table of kMaxListedConnections rows.
-  static constexpr std::size_t kMaxInspectionReserveBytes = std::size_t{1} << 20;
+  static constexpr std::size_t kMaxPrivilegedBytes = std::size_t{1} << 20;
 
-  std::size_t get_reserve_bytes() const { return call_bytes_.get_limit() / 16; }
-  std::size_t get_total_window_bytes() const {
-    return total_window_bytes_ != nullptr ? total_window_bytes_->load(std::memory_order_relaxed)
-                                          : window_bytes_;
-  }
-  /// What large messages can use while no call holds memory.
-  std::size_t get_capacity_bytes() const {
-    return call_bytes_.get_limit() - get_reserve_bytes() - get_total_window_bytes();
-  }
+  std::size_t get_large_bytes() const { return account_.large_bytes.load(std::memory_order_relaxed); }
 
   BlockPool& pool_;
-  Quota call_bytes_;
-  std::size_t window_bytes_ = 0;
-  /// Null unless the limit is shared.
-  std::atomic<std::size_t>* total_window_bytes_ = nullptr;
-  std::size_t max_window_bytes_ = get_reserve_bytes();
-  std::size_t inspection_reserve_bytes_ = std::min(get_reserve_bytes() / 2, kMaxInspectionReserveBytes);
-  /// What the other sockets can lease without using it. A check for a future response leaves that free too.
-  std::size_t slack_bytes_ = 0;
+  Counter& gauge_;
+  MemoryAccount& account_;
+  Quota small_bytes_;
+  std::size_t free_window_bytes_;
+  std::size_t privileged_bytes_ = std::min(account_.get_reserve_bytes() / 2, kMaxPrivilegedBytes);
 };
 
 }  // namespace crpc::detail

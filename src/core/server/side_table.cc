@@ -4,28 +4,10 @@
 
 namespace crpc::detail {
 
-static_assert(sizeof(SideEntry) <= ServerMemory::kResponseEntryBytes);
-static_assert(SideTable::kCallReserveBytes + kMaxMetadataBytes + kMaxSmallMessageBytes / 8 <=
-              PublishedMemory::kMaxCallOverheadBytes);
-
-PublishedMemory::ConnectionUsage& SideTable::publish_usage(PublishedMemory& destination) {
-  if (published_usage_ == nullptr) {
-    published_usage_ = &destination.add_connection();
-    publish_charged_bytes();
-  }
-  return *published_usage_;
-}
-
-void SideTable::publish_charged_bytes() {
-  if (published_usage_ != nullptr)
-    published_usage_->held_bytes.store(get_charged_bytes(), std::memory_order_relaxed);
-}
-
 void SideTable::charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory) {
   entry.charged_bytes = static_cast<std::uint32_t>(byte_count);
   charged_kib_ += entry.charged_bytes >> 10;
-  publish_charged_bytes();
-  memory.charge_bytes(byte_count);
+  memory.charge_message(byte_count);
 }
 
 SideTable::EntrySet::iterator SideTable::find_first_from(std::uint64_t sequence) {
@@ -73,13 +55,11 @@ void SideTable::release_entries(Range sequences, ServerMemory& memory) {
 
 void SideTable::free_memory(ServerMemory& memory) {
   entries_.clear_and_dispose([&](SideEntry* entry) { destroy_entry(entry, memory); });
-  if (auto* usage = std::exchange(published_usage_, nullptr)) usage->owner->remove_connection(*usage);
 }
 
 void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
   charged_kib_ -= entry.charged_bytes >> 10;
-  publish_charged_bytes();
-  memory.refund_bytes(std::exchange(entry.charged_bytes, 0));
+  memory.refund_message(std::exchange(entry.charged_bytes, 0));
   if (AnswerEntry* answer = std::exchange(entry.answer, nullptr))
     memory.free_block(answer, answer->get_entry_bytes());
   entry.request.reset();
@@ -94,14 +74,11 @@ void SideTable::start_request(SideEntry& entry, std::unique_ptr<Reassembly> requ
   charge_entry(entry, entry.request->get_message().size() + kCallReserveBytes - sizeof(SideEntry), memory);
 }
 
-// This is room for the small answer that will replace the call. CallDispatcher accounts for the call itself,
-// because it can outlive its connection.
 void SideTable::store_running_call(SideEntry& entry, DeferredCall& call, ServerMemory& memory) {
-  constexpr std::size_t kMaxAnswerBytes = sizeof(AnswerEntry) + kMaxSmallMessageBytes;
   clear_entry(entry, memory);
   entry.running_call = &call;
   ++running_call_count_;
-  charge_entry(entry, kMaxAnswerBytes - std::min(kMaxAnswerBytes, call.get_memory_bytes()), memory);
+  charge_entry(entry, call.memory.reserved_bytes, memory);
 }
 
 void SideTable::store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory) {

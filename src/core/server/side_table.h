@@ -29,7 +29,7 @@ struct SideEntry : boost::intrusive::bs_set_base_hook<>, ListHook<SideEntry> {
   std::unique_ptr<TrackedTransfer> transfer;
   /// The server packet that last carried the outcome.
   std::uint64_t packet_number = 0;
-  /// What `request`, `running_call` or `response` is charged.
+  /// What `request`, `response` or the reserved response of `running_call` is charged.
   std::uint32_t charged_bytes = 0;
   std::uint32_t allowance_bytes = 0;
   /// Both are zero unless the client asked for timing.
@@ -58,8 +58,6 @@ class SideTable {
   }
   /// Returns the first of `sequences` whose call was held or has yet to run, or else their end.
   std::uint64_t find_first_holdable(Range sequences);
-  /// Returns the record in `destination` that follows get_charged_bytes from now until free_memory.
-  PublishedMemory::ConnectionUsage& publish_usage(PublishedMemory& destination);
   SideEntry& create_entry(std::uint64_t sequence, ServerMemory& memory);
   /// Frees the finished calls of `sequences`.
   void release_entries(Range sequences, ServerMemory& memory);
@@ -97,14 +95,11 @@ class SideTable {
                : static_cast<SideEntry*>(EntrySet::node_traits::get_right(entries_.end().pointed_node()));
   }
   void charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory);
-  void publish_charged_bytes();
   void destroy_entry(SideEntry* entry, ServerMemory& memory);
   /// Returns the first entry that holds `sequence` or a later one.
   EntrySet::iterator find_first_from(std::uint64_t sequence);
 
   EntrySet entries_;
-  /// Null until the first deferred call.
-  PublishedMemory::ConnectionUsage* published_usage_ = nullptr;
   std::uint32_t charged_kib_ = 0;
   std::uint32_t running_call_count_ = 0;
 };

@@ -6,8 +6,9 @@
 
 namespace crpc::detail {
 
-void ThreadContext::register_method(MethodId method, Handler handler, std::string_view name,
-                                    std::string_view full_name) {
+void ThreadContext::register_method(MethodId method, Handler handler, const MethodOptions& options) {
+  const std::string& name = options.name;
+  const std::string& full_name = options.full_name;
   if (!handler) throw Error(fmt::format("the handler of method {} is empty", method));
   if (find_method(method) != nullptr) throw Error(fmt::format("method {} is already registered", method));
   const std::uint32_t fingerprint = derive_method_fingerprint(method, full_name.empty() ? name : full_name);
@@ -16,8 +17,9 @@ void ThreadContext::register_method(MethodId method, Handler handler, std::strin
                             full_name, derive_method_id(full_name)));
   }
   methods_.set_entry(
-      method, {std::move(handler), &statistics.server_methods.find_or_add_row(method, intern_text(name)),
-               fingerprint});
+      method,
+      {std::move(handler), &statistics.server_methods.find_or_add_row(method, intern_text(name)), fingerprint,
+       options.max_response_bytes > kMaxSmallMessageBytes ? options.max_response_bytes : 0});
 }
 
 }  // namespace crpc::detail

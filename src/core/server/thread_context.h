@@ -3,6 +3,7 @@
 #include "core/server/packet_stage.h"
 #include "core/server/response_groups.h"
 #include "core/server/slow_handler_detector.h"
+#include "crpc/method_options.h"
 #include "util/method_table.h"
 
 namespace crpc::detail {
@@ -17,13 +18,15 @@ class ThreadContext {
     StatisticsTable<ServerMethodStatistics>::Row* statistics = nullptr;
     /// Zero for a method without a full name.
     std::uint32_t fingerprint = 0;
+    /// See RegisteredMethod.
+    std::size_t reserved_response_bytes = 0;
   };
 
   /// `thread_statistics` outlives the context.
   explicit ThreadContext(Statistics& thread_statistics) : statistics(thread_statistics) {}
 
   /// Throws Error if `handler` is empty, `method` is already registered, or it is not the id of `full_name`.
-  void register_method(MethodId method, Handler handler, std::string_view name, std::string_view full_name);
+  void register_method(MethodId method, Handler handler, const MethodOptions& options);
   const Method* find_method(MethodId method) const { return methods_.find_entry(method); }
 
   Statistics& statistics;
