@@ -1,6 +1,6 @@
 """The seeded bugs of the agreement protocol. Each misreads or omits one rule of docs/agreement.md."""
 
-from mutations import TEST_PROGRAM, Mutation
+from mutations import Mutation
 
 LOSS = "lost-entry|changed-entry|minority"
 
@@ -11,7 +11,7 @@ def expect_violation(name: str, expected_check: str, original: str, replacement:
 
 def expect_test_failure(name: str, test_name: str, original: str, replacement: str) -> Mutation:
     """For a bug that random faults find in fewer than one of 5,000 seeds."""
-    return Mutation(name, test_name, original, replacement, program=TEST_PROGRAM)
+    return Mutation(name, test_name, original, replacement, program="consensus_test")
 
 
 CONSENSUS_MUTATIONS = [

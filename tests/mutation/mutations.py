@@ -2,8 +2,6 @@
 
 from dataclasses import dataclass
 
-TEST_PROGRAM = "consensus_test"
-
 
 @dataclass(frozen=True)
 class Mutation:
@@ -13,7 +11,8 @@ class Mutation:
     original: str
     replacement: str
     is_routing: bool = False
-    # A simulator, or TEST_PROGRAM, in which case expected_check is the name of a test.
+    is_replication: bool = False
+    # A simulator, or a program *_test, in which case expected_check is the name of a test.
     program: str = "crpc-simulate"
 
 

@@ -15,7 +15,8 @@ import tempfile
 from pathlib import Path
 
 from consensus_mutations import CONSENSUS_MUTATIONS
-from mutations import MUTATIONS, TEST_PROGRAM, Mutation
+from mutations import MUTATIONS, Mutation
+from replica_mutations import REPLICA_MUTATIONS
 
 ROOT = Path(__file__).resolve().parents[2]
 SEEDS_PER_RUN = {"crpc-simulate": 250, "crpc-simulate-consensus": 2_500}
@@ -77,6 +78,8 @@ def find_violation(directory: Path, mutation: Mutation, is_enabled: bool,
                f"--jobs={min(8, len(os.sched_getaffinity(0)))}"]
     if mutation.is_routing:
         command.append("--routing")
+    if mutation.is_replication:
+        command.append("--replication")
     with subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
                           env={**os.environ, SELECTOR: mutation.name if is_enabled else ""}) as process:
         for line in process.stdout or []:
@@ -105,7 +108,7 @@ def check_test_mutation(directory: Path, mutation: Mutation) -> bool:
 
 def check_mutation(directory: Path, mutation: Mutation) -> bool:
     """Returns true if a seed violates the expected check with the bug, and no check without it."""
-    if mutation.program == TEST_PROGRAM:
+    if mutation.program.endswith("_test"):
         return check_test_mutation(directory, mutation)
     seed_count = SEEDS_PER_RUN[mutation.program]
     for first_seed in range(1, MAX_RUN_COUNT * seed_count, seed_count):
@@ -121,12 +124,13 @@ def check_mutation(directory: Path, mutation: Mutation) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="tests/mutation/run", description=__doc__)
-    mutations = MUTATIONS + CONSENSUS_MUTATIONS
-    parser.add_argument("--only", choices=["consensus"] + [mutation.name for mutation in mutations],
-                        help="the bug to seed, or those of the agreement protocol")
+    mutations = MUTATIONS + CONSENSUS_MUTATIONS + REPLICA_MUTATIONS
+    groups = {"consensus": CONSENSUS_MUTATIONS, "replica": REPLICA_MUTATIONS}
+    parser.add_argument("--only", choices=list(groups) + [mutation.name for mutation in mutations],
+                        help="the bug to seed, or those of one part of replication")
     selection = parser.parse_args().only
-    if selection == "consensus":
-        mutations = CONSENSUS_MUTATIONS
+    if selection in groups:
+        mutations = groups[selection]
     elif selection:
         mutations = [mutation for mutation in mutations if mutation.name == selection]
     with tempfile.TemporaryDirectory(prefix="crpc-mutation-") as name:

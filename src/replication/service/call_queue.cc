@@ -253,7 +253,8 @@ void CallQueue::answer_current_call(ServerCall& call) {
 void CallQueue::bind_connection(ServerCall& call) {
   const auto handle = FieldReader(current_result_.payload).read_value<ConnectionHandle>();
   cached_connection_id_.reset();
-  if (!bindings_.try_emplace(current_call_->connection_id, Binding{handle, current_batch_->period}).second)
+  const Binding binding{handle, current_batch_->period};
+  if (!bindings_.try_emplace(current_call_->connection_id, binding).second)
     return call.refuse("the connection was opened before", Status::kUnavailable, kNotServingErrorCode);
   call.respond(encode_client_message(OpenResponse{handle, current_batch_->epoch}));
 }
