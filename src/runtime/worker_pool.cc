@@ -371,6 +371,7 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
                     queued.memory.estimate->get_bytes(), queued.memory.account->get_limit_bytes()),
         Status::kServerOverloaded);
   } else {
+    worker.refused_connection_id.reset();
     worker.previous_handler = &target;
     worker.previous_start_time = now;
     worker.uncharged_work = WorkKind::kCall;
