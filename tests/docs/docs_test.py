@@ -93,6 +93,17 @@ class DocsTest(unittest.TestCase):
         rows = re.findall(r"^\|.*", read_section("operations.md", "Metrics"), re.MULTILINE)
         self.assertEqual(set(re.findall(r"`(\w+)`", " ".join(rows))), expected_names)
 
+    def test_replication_lists_exactly_the_options_and_metrics(self) -> None:
+        options = list_row_names(read_section("replication.md", "ReplicaOptions"))
+        self.assertEqual(options, list_members("replication/replica.h", "ReplicaOptions"))
+        header = read_file("include/crpc/replication/replica_status.h")
+        expected_names = {"commit_latency_seconds", *re.findall(r"^  X\((\w+),", header, re.MULTILINE)}
+        rows = re.findall(r"^\|.*", read_section("replication.md", "Metrics"), re.MULTILINE)
+        self.assertEqual(set(re.findall(r"`(\w+)`", " ".join(rows))), expected_names)
+
+    def test_readme_has_the_compiled_counter(self) -> None:
+        self.assertIn(read_section("replication.md", "A counter").split("```")[1], read_file("README.md"))
+
     def test_operations_lists_exactly_the_error_statuses(self) -> None:
         section = read_section("operations.md", "Troubleshooting by status")
         self.assertEqual(list_row_names(section), list_enumerator_names("src/api/status.cc") - {"ok"})

@@ -3,7 +3,9 @@
 // The names that the samples of docs/ use without declaring them.
 
 #include <crpc/crpc.h>
+#include <crpc/replication/etcd_store.h>
 #include <crpc/replication/sharded_session.h>
+#include <crpc/replication/testing.h>
 #include <crpc/testing.h>
 
 #include <algorithm>
@@ -32,6 +34,9 @@ struct DebitResponse {
 struct Gateway {
   Gateway(crpc::Server& server, crpc::Client& client, const std::vector<crpc::Address>& shard_addresses);
 };
+struct CounterReplica {
+  explicit CounterReplica(const crpc::replication::ReplicaOptions& options);
+};
 
 extern crpc::Credentials credentials;
 extern crpc::ServerOptions server_options;
@@ -50,6 +55,8 @@ extern std::vector<crpc::Address> shard_addresses;
 extern std::vector<crpc::Buffer> primary_log;
 extern std::vector<crpc::Buffer> replica_log;
 extern bank::Leg leg;
+extern crpc::replication::Replica replica;
+extern crpc::replication::Operation operation;
 
 inline constexpr auto callback = [](const auto& /*result*/) {};
 

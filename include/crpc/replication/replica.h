@@ -17,7 +17,8 @@ class ReplicaHost;
 struct ReplicaOptions {
   /// `listen` is this replica's address in its shard's record; with a wildcard IP, the port and a local IP
   /// must match. `service_name` names the whole service, as in create_cluster. `thread_count` includes the
-  /// log thread, which is the last one for `cpus`; a replica has at least two threads.
+  /// log thread, which is the last one for `cpus`; a replica has at least two threads. Only a primary polls
+  /// busily.
   ServerOptions server{};
   /// See open_store.
   std::shared_ptr<ConfigurationStore> store{};

@@ -138,6 +138,7 @@ void LogThread::update_serving_period(TimePoint now) {
 void LogThread::publish_status(TimePoint now) {
   if (!publisher_.publish_status(snapshots_.is_state_lent ? nullptr : &state_, failure_, now)) return;
   const ReplicaStatus status = publisher_.get_status();
+  host_.set_busy_poll(status.role == ReplicaRole::kPrimary);
   write_log(LogLevel::kInfo, fmt::format("{} in epoch {}{}{}", to_string(status.role), status.epoch,
                                          status.reason.empty() ? "" : ": ", status.reason));
   if (options_.on_status_change) run_callback([&] { options_.on_status_change(status); });
@@ -151,6 +152,7 @@ ReplicaStatus LogThread::refresh_status() {
 void LogThread::fail_replica(const std::string& reason) {
   if (has_failed()) return;
   leave_shard("the replica has stopped after an error: " + reason);
+  host_.set_busy_poll(false);
   write_log(LogLevel::kError, failure_);
   if (options_.on_status_change) run_callback([&] { options_.on_status_change(get_status()); });
   request_turn();

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "crpc/replication/sharded_session.h"
-#include "endpoint/environment.h"
+#include "endpoint/event_loop.h"
 #include "replication/disk/data_directory.h"
 #include "replication/wire/client_methods.h"
 #include "runtime/thread_group.h"
@@ -58,6 +58,7 @@ class ProcessHost final : public ReplicaHost {
   }
 
   void open_endpoints(const ReplicaOptions& options, const ShardRecord& record) override {
+    may_busy_poll_ = options.server.tuning.busy_poll;
     server_.emplace(make_server_options(options, record));
     const ClientOptions log_options = make_log_thread_options(options);
     log_thread_.emplace("Log", 1, log_options.cpus);
@@ -88,6 +89,15 @@ class ProcessHost final : public ReplicaHost {
     if (mailbox_) mailbox_->close();
     if (log_thread_) log_thread_->stop();
   }
+  void set_busy_poll(bool is_enabled) override {
+    if (!may_busy_poll_) return;
+    const auto apply_setting = [is_enabled](Endpoint& endpoint) {
+      crpc::detail::EventLoop::get_loop(endpoint).set_busy_poll(is_enabled);
+    };
+    apply_setting(*log_endpoint_);
+    for (std::size_t index = 0; index < server_->get_thread_count(); ++index)
+      server_->post_task(index, apply_setting);
+  }
   bool is_log_thread_current() const override { return log_thread_->get_threads().front()->is_current(); }
   bool has_threads() const override { return true; }
 
@@ -100,6 +110,7 @@ class ProcessHost final : public ReplicaHost {
 
  private:
   std::optional<Address> listen_address_;
+  bool may_busy_poll_ = false;
   std::optional<Server> server_;
   std::optional<crpc::detail::ThreadGroup> log_thread_;
   Endpoint* log_endpoint_ = nullptr;
@@ -117,6 +128,7 @@ std::unique_ptr<ReplicaHost> create_process_host() { return std::make_unique<Pro
 ServerOptions make_server_options(const ReplicaOptions& options, const ShardRecord& record) {
   ServerOptions server = options.server;
   server.thread_count = count_endpoint_threads(options);
+  server.tuning.busy_poll = false;  // Until it is the primary.
   server.service_name = make_shard_service_name(std::string(options.server.service_name), record.shard_index,
                                                 record.shard_count);
   // Replicas and sharded sessions cannot send the metadata that an application's interceptor may require.
@@ -136,6 +148,7 @@ ClientOptions make_log_thread_options(const ReplicaOptions& options) {
                        .faults = server.faults,
                        .log = server.log};
   if (!server.cpus.empty()) client.cpus = {server.cpus[count_endpoint_threads(options) % server.cpus.size()]};
+  client.tuning.busy_poll = false;
   // The pipeline forms the batches.
   client.tuning.max_batch_delay = Duration::zero();
   return client;

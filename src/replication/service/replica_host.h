@@ -31,6 +31,8 @@ class ReplicaHost {
   virtual void start_log_thread() = 0;
   /// Runs the tasks that were posted, and destroys the endpoint.
   virtual void stop_log_thread() = 0;
+  /// On the log thread: makes all threads poll busily or not, if the options allow that.
+  virtual void set_busy_poll(bool /*is_enabled*/) {}
   virtual bool is_log_thread_current() const = 0;
   /// False if all threads are simulated.
   virtual bool has_threads() const = 0;
