@@ -33,7 +33,7 @@ REPLICA_MUTATIONS = [
     expect_test_failure("ordinary-not-executed", "TheNextPrimaryGivesEachCallItsOwnOutcome",
                         "method != methods.end() ? method->second.get() : nullptr",
                         "(method != methods.end() ? method : methods.begin())->second.get()"),
-    expect_test_failure("second-opening", "AConnectionIsOpenedOnlyOnce",
+    expect_test_failure("second-opening", "OfTwoConcurrentOpeningsOneSucceeds",
                         "bindings_.try_emplace(current_call_->connection_id, binding).second",
                         "(bindings_[current_call_->connection_id] = binding, true)"),
     expect_test_failure("connection-of-earlier-period", "AConnectionOfAnEarlierPrimaryCarriesNoCommand",

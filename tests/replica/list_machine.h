@@ -29,15 +29,20 @@ class ListMachine final : public StateMachine {
     query.set_result(as_bytes(join_items()));
   }
   void write_snapshot(SnapshotWriter& writer) const override {
+    if (is_snapshot_broken) throw Error("broken write_snapshot");
     writer.write_message(std::uint64_t{items.size()});
     for (const std::string& item : items) writer.write_message(item);
   }
   void read_snapshot(SnapshotReader& reader) override {
+    if (is_snapshot_broken) throw Error("broken read_snapshot");
     items.clear();
     for (auto count = reader.read_message<std::uint64_t>(); count > 0; --count)
       items.push_back(reader.read_message<std::string>());
   }
-  void prefetch_operation(MethodId /*method*/, ByteView /*input*/) const override { ++prefetch_count; }
+  void prefetch_operation(MethodId /*method*/, ByteView input) const override {
+    ++prefetch_count;
+    if (as_text(input) == "throw") throw Error("prefetch_operation cannot parse its input");
+  }
 
   std::string join_items() const {
     std::string text;
@@ -48,6 +53,7 @@ class ListMachine final : public StateMachine {
   std::vector<std::string> items;
   Hook command_hook;
   Hook query_hook;
+  bool is_snapshot_broken = false;
   mutable std::size_t prefetch_count = 0;
 };
 

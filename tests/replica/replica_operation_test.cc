@@ -122,6 +122,32 @@ TEST_F(ReplicaOperationTest, AShardWithDisksSurvivesThePowerLossOfAllMachines) {
   EXPECT_GT(get_replica(1).get_statistics().snapshot_bytes_read, 0);
 }
 
+TEST_F(ReplicaOperationTest, AnExceptionOfWriteSnapshotDestroysNoCopy) {
+  options.replica.max_log_bytes = 64 << 10;
+  start_shard();
+  for (int index = 0; index < 3; ++index) append_item(std::string(50'000, 'x'));
+  for (const std::size_t index : {0, 1}) get_state(index).is_snapshot_broken = true;
+  get_node(2).restart();
+  simulation.run_for(15s);
+  EXPECT_THAT(log_text, HasSubstr("writing a snapshot failed: broken write_snapshot"));
+  for (const std::size_t index : {0, 1}) get_state(index).is_snapshot_broken = false;
+  simulation.run_for(10s);
+  wait_until_healthy();
+  EXPECT_EQ(append_item("a"), "4");
+}
+
+TEST_F(ReplicaOperationTest, AnExceptionOfReadSnapshotStopsTheJoiner) {
+  options.replica.max_log_bytes = 64 << 10;
+  start_shard();
+  for (int index = 0; index < 3; ++index) append_item(std::string(50'000, 'x'));
+  get_node(2).restart();
+  get_state(2).is_snapshot_broken = true;
+  simulation.run_for(1s);
+  EXPECT_THAT(get_replica(2).get_status().reason,
+              HasSubstr("reading a snapshot failed: broken read_snapshot"));
+  EXPECT_EQ(append_item("a"), "4");
+}
+
 class CutOffClientTest : public ShardFixture, public ::testing::WithParamInterface<std::size_t> {};
 
 TEST_P(CutOffClientTest, APrimaryHandsOverIfMostClientsCannotReachIt) {

@@ -138,6 +138,15 @@ TEST_F(ResolutionTest, AConnectionIsOpenedOnlyOnce) {
   EXPECT_THAT(call_method(connection.session, kAppendMethod, "late"), is_not_executed);
 }
 
+TEST_F(ResolutionTest, OfTwoConcurrentOpeningsOneSucceeds) {
+  start_shard();
+  const Session plain = open_plain_session(0);
+  const std::string request(sizeof(detail::ConnectionSecret), 'x');
+  const auto first = start_call(plain, detail::kOpenConnectionMethod, request);
+  EXPECT_THAT(call_method(plain, detail::kOpenConnectionMethod, request), is_not_executed);
+  EXPECT_TRUE(detail::decode_client_message<detail::OpenResponse>(as_bytes(*first)));
+}
+
 TEST_F(ResolutionTest, WithoutTheSecretNothingIsRevealedFencedOrReleased) {
   start_shard();
   const OpenConnection connection = open_connection(0);

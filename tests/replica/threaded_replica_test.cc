@@ -152,6 +152,19 @@ TEST_F(ThreadedReplicaTest, InvalidOptionsAreNamed) {
   expect_error([](auto& options) { options.data_directory = "/dev/null/data"; }, "/dev/null");
 }
 
+TEST_F(ThreadedReplicaTest, ACallbackMayExitWhileAStaticReplicaRuns) {
+  const auto run_process = [this] {
+    static ListReplica application(make_options(0));
+    application.replica.start();
+    application.replica.run_on_log_thread([this] {
+      std::filesystem::remove_all(directory_);
+      std::exit(7);
+    });
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(run_process(), ::testing::ExitedWithCode(7), "");
+}
+
 TEST_F(ThreadedReplicaTest, AWildcardAddressFindsItsShard) {
   ReplicaOptions options = make_options(1);
   options.server.listen = "0.0.0.0:" + std::to_string(addresses_[1].port);

@@ -113,7 +113,8 @@ class Replica {
   /// thread.
   void submit_command(MethodId method, ByteView input, OnceCallback<const CallResult&> callback);
   /// Runs `task` on the log thread after `delay`, when no other code uses the state machine. It may read the
-  /// state, which on any replica can lag behind the shard's. stop discards tasks that have not run.
+  /// state, which on any replica can lag behind the shard's, and is incomplete without
+  /// ReplicaStatus::has_state. stop discards tasks that have not run.
   void schedule_task(SaturatingDuration delay, OnceCallback<> task);
   void post_task(OnceCallback<> task) { schedule_task(Duration::zero(), std::move(task)); }
   /// As post_task, but waits for `task` and rethrows its exception. Before start and after stop it runs on

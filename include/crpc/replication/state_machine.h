@@ -84,7 +84,7 @@ class Operation {
 /// locks. All objects start in the same state.
 ///
 /// If apply_command or run_query throws, that call gets Status::kHandlerAborted, and the changes before the
-/// exception stay. std::bad_alloc, and any exception of the other members, stops the replica.
+/// exception stay. std::bad_alloc, and any exception of read_snapshot, stops the replica.
 class StateMachine {
  public:
   virtual ~StateMachine() = default;

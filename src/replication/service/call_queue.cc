@@ -28,6 +28,11 @@ void write_operation_header(std::byte* input, std::size_t input_bytes, std::uint
   if (has_method) store_value(input - sizeof(std::uint64_t), std::uint64_t{new_method->id});
 }
 
+// A second handle would let a late command of the first one pass that one's fence.
+void refuse_second_open(ServerCall& call) {
+  call.refuse("the connection was opened before", Status::kUnavailable, kNotServingErrorCode);
+}
+
 template <class Message>
 std::optional<Message> decode_or_refuse(ServerCall& call) {
   std::optional<Message> message = decode_client_message<Message>(call.request());
@@ -152,6 +157,8 @@ void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& metho
 }
 
 void CallQueue::submit_open(ServerCall& call) {
+  if (find_binding(socket_.get_call_id().connection_id).handle != kNoConnection)
+    return refuse_second_open(call);
   if (const auto request = decode_or_refuse<OpenRequest>(call))
     submit_record(call, CallKind::kOpen, RecordKind::kOpen, kNoConnection,
                   compute_secret_digest(request->secret));
@@ -249,13 +256,11 @@ void CallQueue::answer_current_call(ServerCall& call) {
                                       context_.max_message_bytes, context_.statistics.calls_resolved));
 }
 
-// A second handle would let a late command of the first one pass that one's fence.
 void CallQueue::bind_connection(ServerCall& call) {
   const auto handle = FieldReader(current_result_.payload).read_value<ConnectionHandle>();
   cached_connection_id_.reset();
   const Binding binding{handle, current_batch_->period};
-  if (!bindings_.try_emplace(current_call_->connection_id, binding).second)
-    return call.refuse("the connection was opened before", Status::kUnavailable, kNotServingErrorCode);
+  if (!bindings_.try_emplace(current_call_->connection_id, binding).second) return refuse_second_open(call);
   call.respond(encode_client_message(OpenResponse{handle, current_batch_->epoch}));
 }
 

@@ -17,10 +17,17 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
       endpoint_(host.get_log_endpoint()),
       mailbox_(host.get_mailbox()),
       state_(state_machine, statistics_),
-      snapshots_{state_, statistics_, host.has_threads(), make_wake_callback(),
-                 [this](const std::string& reason) {
-                   mailbox_->post_task([this, reason] { fail_replica(reason); });
-                 }},
+      snapshots_{
+          state_,
+          statistics_,
+          host.has_threads(),
+          make_wake_callback(),
+          [this](const std::string& reason) {
+            mailbox_->post_task([this, reason] { fail_replica("reading a snapshot failed: " + reason); });
+          },
+          [this](const std::string& reason) {
+            write_log(LogLevel::kError, "writing a snapshot failed: " + reason);
+          }},
       peers_(endpoint_, make_shard_service_name(service_, shard_index_, assignment.record.shard_count),
              make_warning_callback()),
       storage_(options.data_directory.empty()

@@ -86,8 +86,11 @@ void OperationRunner::run_queries(ByteView operations, LogTime time, ByteBuffer&
 }
 
 void OperationRunner::prefetch_operations(ByteView operations) const {
-  for (OperationReader reader(operations); reader.read_operation();)
-    state_machine_.prefetch_operation(reader.method, reader.input);
+  try {
+    for (OperationReader reader(operations); reader.read_operation();)
+      state_machine_.prefetch_operation(reader.method, reader.input);
+  } catch (...) {  // NOLINT(bugprone-empty-catch): an input that it cannot parse would stop every replica.
+  }
 }
 
 }  // namespace detail

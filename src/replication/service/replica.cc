@@ -7,6 +7,8 @@
 #include "replication/service/call_queue.h"
 #include "replication/service/reserved_methods.h"
 #include "runtime/thread_group.h"
+#include "util/exit_detector.h"
+#include "util/fork_detector.h"
 
 namespace crpc::replication {
 namespace {
@@ -133,6 +135,13 @@ struct Replica::State {
     }
   }
 
+  /// True in a child process, and during an exit that a callback on the log thread has called.
+  bool cannot_join_log_thread() const {
+    return fork_detector.is_inherited() || (crpc::detail::ExitDetector::is_current_thread_exiting() &&
+                                            phase == Phase::kRunning && host.is_log_thread_current());
+  }
+
+  const crpc::detail::ForkDetector fork_detector;
   const ReplicaOptions options;
   const std::unique_ptr<detail::ReplicaHost> own_host;
   detail::ReplicaHost& host;
@@ -155,6 +164,11 @@ Replica::Replica(StateMachine& state_machine, const ReplicaOptions& options)
 }
 
 Replica::~Replica() {
+  if (state_->cannot_join_log_thread()) {
+    get_server().stop();
+    crpc::detail::retain_inherited_object(state_.release());
+    return;
+  }
   stop();
   state_->host.register_replica(nullptr);
 }
@@ -232,7 +246,7 @@ bool Replica::drain(SaturatingDuration timeout) {
 }
 
 void Replica::stop() {
-  if (state_->phase == State::Phase::kStopped) return;
+  if (state_->phase == State::Phase::kStopped || state_->cannot_join_log_thread()) return;
   if (state_->host.is_log_thread_current())
     throw Error("a Replica must not be stopped or destroyed on its log thread");
   get_server().stop();

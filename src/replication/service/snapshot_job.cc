@@ -50,21 +50,21 @@ class SnapshotJob {
     context_.is_state_lent = false;
   }
 
-  void start(std::string_view activity, std::function<void()> function) {
-    const auto run = [this, activity, function = std::move(function)] {
+  void start(std::function<void()> function, const std::function<void(const std::string&)>& report_failure) {
+    const auto run = [this, function = std::move(function), &report_failure] {
       try {
         function();
         is_finished_ = true;
         context_.wake();
       } catch (...) {
-        if (!is_cancelled_) report_exception(activity);
+        if (!is_cancelled_) report_failure(crpc::detail::describe_current_exception());
       }
     };
     if (!context_.has_thread) return run();
     try {
       thread_ = crpc::detail::start_thread("crpc-snapshot", run);
     } catch (const Error&) {
-      report_exception(activity);
+      report_failure(crpc::detail::describe_current_exception());
     }
   }
   bool is_finished() const { return is_finished_; }
@@ -114,10 +114,6 @@ class SnapshotJob {
     if (is_cancelled_) throw Error("the snapshot is no longer needed");
     return lock;
   }
-  void report_exception(std::string_view activity) {
-    context_.report_failure(
-        fmt::format("{} a snapshot failed: {}", activity, crpc::detail::describe_current_exception()));
-  }
 
   SnapshotContext& context_;
   std::mutex mutex_;
@@ -131,7 +127,7 @@ class SnapshotJob {
 class StateSource final : public SnapshotSource, private SnapshotWriter {
  public:
   explicit StateSource(SnapshotContext& context) : context_(context), job_(context) {
-    job_.start("writing", [this] { write_snapshot(); });
+    job_.start([this] { write_snapshot(); }, context.report_write_failure);
   }
 
   std::optional<SnapshotChunk> take_chunk() override { return job_.try_pop_chunk(); }
@@ -184,7 +180,7 @@ class StateSink final : public SnapshotSink, private SnapshotReader {
 
  private:
   void start_job() {
-    job_.start("reading", [this] { read_snapshot(); });
+    job_.start([this] { read_snapshot(); }, context_.report_read_failure);
   }
   void read_snapshot() {
     const auto header = read_message<SnapshotHeader>();

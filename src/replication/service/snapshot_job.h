@@ -16,8 +16,10 @@ struct SnapshotContext {
   bool has_thread;
   /// Requests a turn of the log thread.
   std::function<void()> wake;
-  /// Stops the replica.
-  std::function<void(const std::string& reason)> report_failure;
+  /// A failed read stops the replica. A failed write only stalls the copy until it is abandoned: the state is
+  /// intact, and the same failure on each replica in turn would destroy every copy of it.
+  std::function<void(const std::string& reason)> report_read_failure;
+  std::function<void(const std::string& reason)> report_write_failure;
   /// True while a job may use `state`. Only the log thread uses it.
   bool is_state_lent = false;
 };
