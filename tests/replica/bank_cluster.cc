@@ -12,6 +12,11 @@ const testing::ClusterOptions& name_bank_service(testing::ClusterOptions& option
   return options;
 }
 
+crpc::testing::NodeOptions make_operator_options(const Credentials& credentials) {
+  if (credentials.get_keys().empty()) return {};
+  return {.credentials = credentials};
+}
+
 }  // namespace
 
 struct BankCluster::Process {
@@ -26,7 +31,7 @@ struct BankCluster::Process {
 };
 
 BankCluster::BankCluster(crpc::testing::Simulation& simulation, testing::ClusterOptions options)
-    : operator_node_(simulation.add_client()),
+    : operator_node_(simulation.add_client(make_operator_options(options.replica.server.credentials))),
       commands_(options.shard_count),
       machines_(simulation, name_bank_service(options),
                 [this](const ReplicaOptions& replica_options) { return start_process(replica_options); }) {}

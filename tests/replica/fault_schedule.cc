@@ -279,13 +279,19 @@ void FaultSchedule::disturb_store(Machine& machine) {
 
 void FaultSchedule::disturb_client() {
   Node& client = *clients_[draw_index(clients_.size())];
-  if (const std::size_t kind = draw_index(4); kind == 0 && client.is_running() && !client.is_paused()) {
+  if (const std::size_t kind = draw_index(6); kind == 0 && client.is_running() && !client.is_paused()) {
     client.crash();
     restart_later("client crash", client);
   } else if (kind == 1) {
     const Duration duration = draw_fault_duration();
     longest_client_pause_ = std::max(longest_client_pause_, duration);
     pause_node(client, duration);
+  } else if (kind == 2) {
+    client.set_credentials(options_.keys[draw_index(options_.keys.size())]);
+    begin_fault("key change", &client, {}, {});
+  } else if (kind == 3) {
+    client.rebind_ports();
+    begin_fault("port change", &client, {}, {});
   } else {
     const auto shard_index = static_cast<std::uint32_t>(draw_index(cluster_.get_shard_count()));
     partition_node(draw_machine(shard_index).get_node(), {&client});

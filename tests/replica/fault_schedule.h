@@ -17,6 +17,8 @@ struct FaultScheduleOptions {
   bool exceeds_tolerance = false;
   /// What a link returns to after a fault.
   crpc::testing::LinkOptions link{};
+  /// The replicas accept each, and the clients change between them.
+  std::vector<ClusterKey> keys{};
 };
 
 /// Injects random faults into a cluster and its clients. They overlap, and each ends by itself.

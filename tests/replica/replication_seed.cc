@@ -38,7 +38,8 @@ class ReplicationScenario {
          .mean_interval = draw_choice({milliseconds(30), milliseconds(100), milliseconds(400)}),
          .has_disks = !cluster_options.replica.data_directory.empty(),
          .exceeds_tolerance = generator_() % 10 == 0,
-         .link = link},
+         .link = link,
+         .keys = keys_},
         [this](const std::string& text) { write_trace(text); });
     simulation_.set_send_filter([&](const crpc::testing::Datagram& datagram) {
       result_.digest =
@@ -126,6 +127,10 @@ class ReplicationScenario {
   testing::ClusterOptions draw_cluster_options() {
     testing::ClusterOptions options{.shard_count = draw_choice({1U, 1U, 1U, 2U}), .seed = generator_()};
     options.replica.server.thread_count = draw_choice({2U, 2U, 4U});
+    options.replica.server.credentials = Credentials(keys_);
+    options.replica.server.tuning.idle_timeout = draw_choice({milliseconds(500), milliseconds(60'000)});
+    if (generator_() % 4 == 0) options.replica.server.limits.max_deferred_calls = 32;
+    if (generator_() % 2 == 0) options.replica.max_log_bytes = std::uint64_t{256} << 10;
     options.replica.server.log = make_log();
     options.replica.data_directory = draw_choice({"", "data"});
     options.replica.election_timeout = draw_choice({milliseconds(20), milliseconds(50)});
@@ -151,10 +156,13 @@ class ReplicationScenario {
         .max_large_bytes = 80'000};
     options.session.slot_count = draw_choice({0U, 4U});
     options.node.tuning.give_up_timeout = draw_choice({milliseconds(300), milliseconds(30'000)});
+    options.node.credentials = keys_.back();
     options.node.log = make_log();
     return options;
   }
 
+  const std::vector<ClusterKey> keys_{ClusterKey::parse_hex(std::string(64, '1')),
+                                      ClusterKey::parse_hex(std::string(64, '2'))};
   std::FILE* const trace_;
   std::mt19937_64 generator_;
   simulation::SeedResult result_;
