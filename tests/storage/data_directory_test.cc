@@ -146,6 +146,9 @@ class SimulatedDirectory {
         log.commit_checkpoint(8, true);
       }
       sync_log(log);
+      // This removes the spare segments, so every byte of the sample is in use.
+      log.close_storage();
+      log = open_log();
     }
     log.save_epoch(5);
     log.append_entry(20, "");
@@ -159,8 +162,9 @@ class SimulatedDirectory {
 };
 
 void run_random_operation(ModelledLog& log, test::TaskTimeline& timeline, FaultGenerator& generator) {
+  // With few sizes, a new record often ends where one of a torn group began.
   const auto draw_text = [&] {
-    return std::string(generator.draw_integer(0, 200), static_cast<char>(generator.draw_integer()));
+    return std::string(100 * generator.draw_integer(0, 2), static_cast<char>(generator.draw_integer()));
   };
   const LogIndex checkpoint_index = log.get_model().checkpoint.index;
   const std::uint64_t choice = generator.draw_integer(0, 99);
@@ -189,7 +193,7 @@ void run_random_operation(ModelledLog& log, test::TaskTimeline& timeline, FaultG
 
 TEST(DataDirectory, EveryCrashLeavesAPrefixWithAllDurableOperations) {
   int partial_count = 0;
-  for (std::uint64_t seed = 1; seed <= 400; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
     SCOPED_TRACE(seed);
     SimulatedDirectory directory(seed);
     SimulatedFileSystem& files = directory.disk.get_file_system();
@@ -218,7 +222,7 @@ TEST(DataDirectory, EveryCrashLeavesAPrefixWithAllDurableOperations) {
 
       if (generator.draw_event(0.2))
         files.set_capacity(files.get_used_bytes() + generator.draw_integer(0, 2000));
-      for (auto count = generator.draw_integer(0, 150); count > 0; --count) {
+      for (auto count = generator.draw_integer(0, generator.draw_event(0.6) ? 25 : 150); count > 0; --count) {
         run_random_operation(log, directory.timeline, generator);
       }
       ASSERT_THAT(log.get_storage().get_progress().error, ::testing::AnyOf("", HasSubstr("No space left")));
@@ -244,6 +248,45 @@ TEST(DataDirectory, CheckpointsBoundTheDirectory) {
     ASSERT_LT(directory.disk.get_file_system().get_used_bytes(), 4000U) << index;
   }
   EXPECT_EQ(log.get_storage().get_progress().queued_checkpoint_bytes, 0U);
+}
+
+TEST(DataDirectory, SegmentThatWasJustCreatedSurvivesAPowerLossAfterARestart) {
+  for (std::uint64_t seed = 0; seed < 64; ++seed) {
+    SimulatedDirectory directory(seed);
+    ModelledLog log = directory.open_log();
+    log.append_entry(1, std::string(600, 'x'));
+    directory.disk.get_file_system().fail_after_operations(seed % 8);
+    directory.sync_log(log);
+    log.close_storage();
+    directory.disk.get_file_system().fail_after_operations(SimulatedFileSystem::kUnlimited);
+    log = directory.open_log();
+    log.save_epoch(3);
+    directory.sync_log(log);
+    const LogModel expected_model = log.close_storage().front();
+    directory.disk.crash();
+    ASSERT_EQ(directory.open_log().get_model(), expected_model) << seed;
+  }
+}
+
+TEST(DataDirectory, RecordsAfterATornOneNeverReappear) {
+  SimulatedDirectory directory;
+  ModelledLog log = directory.open_log();
+  log.append_entry(1, "torn");
+  log.append_entry(2, "intact");
+  directory.disk.get_file_system().fail_after_operations(1);  // The sync fails.
+  directory.sync_log(log);
+  log.close_storage();
+  directory.disk.get_file_system().fail_after_operations(SimulatedFileSystem::kUnlimited);
+  DiskImage image = directory.disk.save_image();
+  std::string& segment = image.begin()->second;
+  segment.at(segment.find("torn")) = 0;
+  directory.disk.restore_image(image);
+
+  log = directory.open_log();
+  log.append_entry(1, "same");
+  directory.sync_log(log);
+  log.close_storage();
+  EXPECT_THAT(directory.open_log().get_model().entries, ::testing::ElementsAre(::testing::Pair(0, "same")));
 }
 
 TEST(DataDirectory, EntriesDoNotWaitForCheckpointWrites) {

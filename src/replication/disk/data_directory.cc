@@ -185,14 +185,13 @@ class DataDirectory final : public LogStorage {
         segment_writer_->add_checkpoint(std::get<CheckpointCommit>(operation));
       }
     }
-    const std::vector<std::string> obsolete_names = segment_writer_->write_group();
+    segment_writer_->write_group();
     durable_operation_ += group_.size();
     wake_();
     group_.clear();
-    for (const std::string& name : obsolete_names) {
+    for (const std::string& name : segment_writer_->prepare_next_group()) {
       post_disk_task(DiskLane::kBackground, [this, name] { files_->remove_file(name); });
     }
-    segment_writer_->prepare_next_group();
   }
 
   void read_next_chunk() {

@@ -1,12 +1,20 @@
 #include "replication/disk/segment_writer.h"
 
 #include <algorithm>
-#include <cstddef>
+#include <cstring>
 
 namespace crpc::replication::detail {
 namespace {
 
-constexpr const char* kNewSegmentName = "log-new";
+constexpr const char* kSpareNamePrefix = "spare-";
+/// Enough for the log between two checkpoints of a small state.
+constexpr std::size_t kMaxSpareSegments = 8;
+
+std::unique_ptr<File> open_segment(FileSystem& files, const std::string& name, OpenMode mode) {
+  std::unique_ptr<File> file = files.open_file(name, mode);
+  if (!file) throw_damage_error(files.get_path(name), "it is missing");
+  return file;
+}
 
 }  // namespace
 
@@ -56,19 +64,28 @@ void SegmentWriter::add_checkpoint(const CheckpointCommit& commit) {
   add_record(RecordType::kState, get_layout_bytes(record), {});
 }
 
-std::vector<std::string> SegmentWriter::write_group() {
-  write_records();
-  return std::exchange(obsolete_names_, {});
-}
-
-void SegmentWriter::prepare_next_group() {
+std::vector<std::string> SegmentWriter::prepare_next_group() {
   const FileIdentity identity = get_identity();
   const std::uint64_t size = segments_.valid_bytes;
   write_sync_mark(*file_, make_sync_mark(identity, size, false));
-  if (size < segment_bytes_) return;
-  const std::unique_ptr<File> full_file = std::move(file_);
-  start_segment();
-  write_sync_mark(*full_file, make_sync_mark(identity, size, true));
+  keep_spare_segments();
+  if (size >= segment_bytes_) {
+    const std::unique_ptr<File> full_file = std::move(file_);
+    start_segment();
+    write_sync_mark(*full_file, make_sync_mark(identity, size, true));
+  }
+  return std::exchange(obsolete_names_, {});
+}
+
+void SegmentWriter::keep_spare_segments() {
+  const std::size_t spare_count = spare_names_.size();
+  std::erase_if(obsolete_names_, [this](const std::string& name) {
+    if (spare_names_.size() == kMaxSpareSegments || !parse_file_name(FileKind::kSegment, name)) return false;
+    files_.rename_file(name, spare_names_.emplace_back(kSpareNamePrefix + name));
+    return true;
+  });
+  // A recovery must not find a new header under the old name.
+  if (spare_names_.size() > spare_count) files_.sync_directory();
 }
 
 bool SegmentWriter::is_obsolete(const std::string& name) const {
@@ -78,7 +95,8 @@ bool SegmentWriter::is_obsolete(const std::string& name) const {
   if (const auto number = parse_file_name(FileKind::kCheckpoint, name)) {
     return *number != segments_.state.checkpoint_number;
   }
-  return name == kNewSegmentName;
+  return name.starts_with(kSpareNamePrefix) &&
+         parse_file_name(FileKind::kSegment, name.substr(std::strlen(kSpareNamePrefix)));
 }
 
 void SegmentWriter::add_record(RecordType type, ByteView prefix, ByteView payload) {
@@ -90,7 +108,7 @@ void SegmentWriter::add_record(RecordType type, ByteView prefix, ByteView payloa
   segments_.valid_bytes += sizeof(FileRecordHeader) + prefix.size() + payload.size();
 }
 
-void SegmentWriter::write_records() {
+void SegmentWriter::write_group() {
   file_->write_bytes(segments_.synced_bytes, pending_parts_);
   file_->sync_data();
   segments_.synced_bytes = segments_.valid_bytes;
@@ -104,15 +122,14 @@ void SegmentWriter::write_sync_mark(File& file, const SyncMark& mark) {
 
 void SegmentWriter::repair_tail() {
   const std::string name = format_file_name(FileKind::kSegment, segments_.get_last_number());
-  file_ = files_.open_file(name, OpenMode::kUpdate);
-  if (!file_) throw_damage_error(files_.get_path(name), "it is missing");
+  file_ = open_segment(files_, name, OpenMode::kUpdate);
   file_->truncate(segments_.valid_bytes);
   // After a failed sync, Linux keeps the unwritten pages in its cache as clean ones. So a sync alone would
   // not make the tail durable.
   std::vector<std::byte> tail(segments_.valid_bytes - segments_.synced_bytes);
   file_->read_bytes(segments_.synced_bytes, tail);
   pending_parts_.emplace_back(tail);
-  write_records();
+  write_group();
   files_.sync_directory();
   write_sync_mark(*file_, make_sync_mark(get_identity(), segments_.valid_bytes, false));
 }
@@ -126,13 +143,15 @@ void SegmentWriter::start_segment() {
   const FileHeader header = make_file_header(FileKind::kSegment, get_identity());
   const SyncMark mark = make_sync_mark(get_identity(), segments_.valid_bytes, false);
   pending_parts_.insert(pending_parts_.begin(), {get_layout_bytes(header), get_layout_bytes(mark)});
-  file_ = files_.open_file(kNewSegmentName, OpenMode::kCreateEmpty);
-  write_records();
   const std::string name = format_file_name(FileKind::kSegment, segments_.get_last_number());
-  files_.rename_file(kNewSegmentName, name);
+  const bool has_spare = !spare_names_.empty();
+  const std::string spare_name = has_spare ? spare_names_.back() : kSpareNamePrefix + name;
+  if (has_spare) spare_names_.pop_back();
+  file_ = open_segment(files_, spare_name, has_spare ? OpenMode::kUpdate : OpenMode::kCreateEmpty);
+  write_group();
+  files_.rename_file(spare_name, name);
   files_.sync_directory();
-  file_ = files_.open_file(name, OpenMode::kUpdate);  // So that errors state this name.
-  if (!file_) throw_damage_error(files_.get_path(name), "it is missing");
+  file_ = open_segment(files_, name, OpenMode::kUpdate);  // So that errors state this name.
 }
 
 }  // namespace crpc::replication::detail

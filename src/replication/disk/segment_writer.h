@@ -27,10 +27,10 @@ class SegmentWriter {
   void add_entry(LogIndex index, const LogEntry& entry);
   void add_checkpoint(const CheckpointCommit& commit);
 
-  /// Writes and syncs the group. Returns the names of the files that it has made obsolete.
-  std::vector<std::string> write_group();
-  /// The work after write_group that its callers need not wait for.
-  void prepare_next_group();
+  /// Writes and syncs the group.
+  void write_group();
+  /// The work after write_group that its callers need not wait for. Returns the names of files to remove.
+  std::vector<std::string> prepare_next_group();
 
   /// Returns whether `name` is a file of a data directory that this log no longer needs.
   bool is_obsolete(const std::string& name) const;
@@ -43,9 +43,9 @@ class SegmentWriter {
 
   FileIdentity get_identity() const { return {segments_.directory_id, segments_.get_last_number()}; }
   void add_record(RecordType type, ByteView prefix, ByteView payload);
-  void write_records();
   void write_sync_mark(File& file, const SyncMark& mark);
   void repair_tail();
+  void keep_spare_segments();
   void start_segment();
 
   FileSystem& files_;
@@ -56,6 +56,9 @@ class SegmentWriter {
   std::deque<PendingRecord> pending_records_;
   std::vector<ByteView> pending_parts_;
   std::vector<std::string> obsolete_names_;
+  /// Obsolete segments, which later ones overwrite. A sync then allocates no blocks. The old records are
+  /// invalid there, because checksums cover the file's number.
+  std::vector<std::string> spare_names_;
 };
 
 }  // namespace crpc::replication::detail
