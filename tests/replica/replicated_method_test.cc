@@ -232,8 +232,8 @@ TEST_F(ReplicatedMethodTest, ASlowLogThreadCausesRefusalsAndNoLoss) {
   };
   start_shard();
   const Session plain = client->open_session(get_node(0), {.slot_count = 1000});
-  std::vector<std::shared_ptr<std::string>> outcomes;
-  for (int index = 0; index < 1000; ++index) outcomes.push_back(start_call(plain, kAppendMethod, "x"));
+  std::vector<std::shared_ptr<std::string>> outcomes(1000);
+  for (auto& outcome : outcomes) outcome = start_call(plain, kAppendMethod, "x");
   simulation.run_for(2s);
   const auto refused_count = std::ranges::count_if(
       outcomes, [](const auto& outcome) { return outcome->starts_with("server_overloaded/not_executed"); });

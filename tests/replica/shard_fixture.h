@@ -31,7 +31,7 @@ class ShardFixture : public ::testing::Test {
       if (level != LogLevel::kInfo) log_text.append(message).append("\n");
     };
     cluster.emplace(simulation, options, [this](const ReplicaOptions& replica_options) {
-      const auto application = std::make_shared<ListReplica>(replica_options);
+      auto application = std::make_shared<ListReplica>(replica_options);
       applications[&application->replica] = application.get();
       if (configure_replica) configure_replica(*application);
       application->replica.start();

@@ -106,7 +106,7 @@ struct Replica::State {
   State(StateMachine& state_machine, const ReplicaOptions& replica_options)
       : options(validate_replica_options(replica_options)),
         own_host(options.host == nullptr ? detail::create_process_host() : nullptr),
-        host(own_host ? *own_host : *options.host),
+        host(options.host != nullptr ? *options.host : *own_host),
         assignment(find_assignment(options, host)) {
     host.open_endpoints(options, assignment.record);
     mailbox = host.get_mailbox();
