@@ -61,6 +61,53 @@ auto wrap_callback(crpc_result_callback callback, void* user_data) {
   };
 }
 
+crpc::MethodId get_method_id(std::uint16_t method) { return method; }
+
+crpc::MethodId get_method_id(const char* method_name) {
+  const std::string_view name = require_argument(method_name, "method_name");
+  if (name.empty())
+    throw crpc::Error("`method_name` is empty, but must be a name such as \"bank.Shard/Debit\"");
+  return crpc::derive_method_id(name);
+}
+
+template <class Method>
+crpc_error* call_blocking(crpc_session* session, Method method, const void* request, size_t request_size,
+                          const crpc_call_options* options, crpc_result** result) {
+  return create_handle(result, "result", [&] {
+    crpc::CallOptions call_options = copy_options(options);
+    call_options.track_resolution = true;
+    return require_argument(session, "session")
+        ->value.call_blocking(get_method_id(method), make_view(request, request_size, "request"),
+                              call_options);
+  });
+}
+
+template <class Method>
+crpc_error* submit_call(crpc_session* session, Method method, const void* request, size_t request_size,
+                        const crpc_call_options* options, crpc_result_callback on_result,
+                        crpc_result_callback on_resolution, void* user_data, crpc_call_id* call_id) {
+  if (call_id != nullptr) *call_id = 0;
+  return catch_errors([&] {
+    // A copy, because a callback may destroy the handle before the submission returns.
+    const crpc::Session shared_session = require_argument(session, "session")->value;
+    const crpc::ByteView request_view = make_view(request, request_size, "request");
+    const auto result_callback = wrap_callback(require_argument(on_result, "on_result"), user_data);
+    crpc::CallOptions call_options = copy_options(options);
+    if (on_resolution != nullptr) call_options.on_resolution = wrap_callback(on_resolution, user_data);
+    if (call_id == nullptr) {
+      shared_session.call(get_method_id(method), request_view, call_options, result_callback);
+      return;
+    }
+    const auto id_output = std::make_shared<CallIdOutput>(call_id);
+    id_output->write_submitted_id(
+        shared_session.call(get_method_id(method), request_view, call_options,
+                            [id_output, result_callback](const crpc::CallResult& result) {
+                              id_output->write_completed_id();
+                              result_callback(result);
+                            }));
+  });
+}
+
 }  // namespace
 
 // The names are string literals, so they end in a null character.
@@ -113,37 +160,29 @@ void crpc_call_options_destroy(crpc_call_options* options) { delete options; }
 crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method, const void* request,
                                        size_t request_size, const crpc_call_options* options,
                                        crpc_result** result) {
-  return create_handle(result, "result", [&] {
-    crpc::CallOptions call_options = copy_options(options);
-    call_options.track_resolution = true;
-    return require_argument(session, "session")
-        ->value.call_blocking(method, make_view(request, request_size, "request"), call_options);
-  });
+  return call_blocking(session, method, request, request_size, options, result);
 }
 
 crpc_error* crpc_session_call(crpc_session* session, uint16_t method, const void* request,
                               size_t request_size, const crpc_call_options* options,
                               crpc_result_callback on_result, crpc_result_callback on_resolution,
                               void* user_data, crpc_call_id* call_id) {
-  if (call_id != nullptr) *call_id = 0;
-  return catch_errors([&] {
-    // A copy, because a callback may destroy the handle before the submission returns.
-    const crpc::Session shared_session = require_argument(session, "session")->value;
-    const crpc::ByteView request_view = make_view(request, request_size, "request");
-    const auto result_callback = wrap_callback(require_argument(on_result, "on_result"), user_data);
-    crpc::CallOptions call_options = copy_options(options);
-    if (on_resolution != nullptr) call_options.on_resolution = wrap_callback(on_resolution, user_data);
-    if (call_id == nullptr) {
-      shared_session.call(method, request_view, call_options, result_callback);
-      return;
-    }
-    const auto id_output = std::make_shared<CallIdOutput>(call_id);
-    id_output->write_submitted_id(shared_session.call(
-        method, request_view, call_options, [id_output, result_callback](const crpc::CallResult& result) {
-          id_output->write_completed_id();
-          result_callback(result);
-        }));
-  });
+  return submit_call(session, method, request, request_size, options, on_result, on_resolution, user_data,
+                     call_id);
+}
+
+crpc_error* crpc_session_call_blocking_by_name(crpc_session* session, const char* method_name,
+                                               const void* request, size_t request_size,
+                                               const crpc_call_options* options, crpc_result** result) {
+  return call_blocking(session, method_name, request, request_size, options, result);
+}
+
+crpc_error* crpc_session_call_by_name(crpc_session* session, const char* method_name, const void* request,
+                                      size_t request_size, const crpc_call_options* options,
+                                      crpc_result_callback on_result, crpc_result_callback on_resolution,
+                                      void* user_data, crpc_call_id* call_id) {
+  return submit_call(session, method_name, request, request_size, options, on_result, on_resolution,
+                     user_data, call_id);
 }
 
 crpc_error* crpc_session_cancel(crpc_session* session, crpc_call_id call_id) {

@@ -52,7 +52,6 @@ function(crpc_generate_stubs library)
     endforeach()
   endforeach()
 
-  # One invocation lets the plugin compare the method ids of all files.
   add_custom_command(
     OUTPUT ${outputs}
     COMMAND ${CMAKE_COMMAND} -E make_directory ${output_directory}

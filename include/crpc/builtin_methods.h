@@ -6,9 +6,9 @@
 
 namespace crpc {
 
-/// Method ids from here on are reserved. Every Server answers the methods below, to any client that has
+/// True for the numbers from 0xFF00 to 0xFFFF. Every Server answers the methods below, to any client that has
 /// its key; a bare Endpoint answers them with Status::kUnknownMethod.
-inline constexpr MethodId kFirstReservedMethod = 0xFF00;
+constexpr bool is_reserved_method(MethodId method) { return method >= 0xFF00 && method <= kLastMethodNumber; }
 
 /// The health check. Responds with the request, or refuses it with Status::kUnavailable while a thread of the
 /// server is stuck.

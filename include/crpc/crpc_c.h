@@ -234,8 +234,9 @@ CRPC_NODISCARD crpc_error* crpc_call_options_set_metadata(crpc_call_options* opt
                                                           const void* value, size_t value_size);
 void crpc_call_options_destroy(crpc_call_options* options);
 
-/* Submits a call and waits for its result, which the caller destroys. After an error, nothing was submitted.
- * Inside a callback the result is CRPC_STATUS_WOULD_DEADLOCK. `options` may be NULL. */
+/* Submits a call to a numbered method and waits for its result, which the caller destroys. After an error,
+ * nothing was submitted. Inside a callback the result is CRPC_STATUS_WOULD_DEADLOCK. `options` may be NULL.
+ */
 CRPC_NODISCARD crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method,
                                                       const void* request, size_t request_size,
                                                       const crpc_call_options* options, crpc_result** result);
@@ -253,6 +254,18 @@ CRPC_NODISCARD crpc_error* crpc_session_call(crpc_session* session, uint16_t met
                                              crpc_result_callback on_result,
                                              crpc_result_callback on_resolution, void* user_data,
                                              crpc_call_id* call_id);
+
+/* As the two above, for a named method, such as one of generated stubs: "bank.Shard/Debit". */
+CRPC_NODISCARD crpc_error* crpc_session_call_blocking_by_name(crpc_session* session, const char* method_name,
+                                                              const void* request, size_t request_size,
+                                                              const crpc_call_options* options,
+                                                              crpc_result** result);
+CRPC_NODISCARD crpc_error* crpc_session_call_by_name(crpc_session* session, const char* method_name,
+                                                     const void* request, size_t request_size,
+                                                     const crpc_call_options* options,
+                                                     crpc_result_callback on_result,
+                                                     crpc_result_callback on_resolution, void* user_data,
+                                                     crpc_call_id* call_id);
 
 /* Completes the call with CRPC_STATUS_CANCELLED, unless it completes otherwise first. */
 CRPC_NODISCARD crpc_error* crpc_session_cancel(crpc_session* session, crpc_call_id call_id);

@@ -44,7 +44,8 @@ class Endpoint {
   void register_method(MethodId method, Handler handler, const MethodOptions& options = {});
   /// `callback` sees each single-datagram request before any handler of its datagram runs, so that it can
   /// prefetch what the handler will read and the cache misses overlap. It also sees duplicates and requests
-  /// that are then refused, so it must have no other effect. It must not throw or use the endpoint.
+  /// that are then refused, and misses the first calls of a named method on a connection, so it must have no
+  /// other effect. It must not throw or use the endpoint.
   void set_prefetch_callback(PrefetchCallback callback);
   /// Sends the responses that ServerCall::try_withhold_response has stored under `group_id` on this
   /// endpoint, if any. The id can then be reused.

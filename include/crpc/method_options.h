@@ -50,9 +50,8 @@ struct MethodOptions {
   Dispatch dispatch = Dispatch::kInline;
   /// Other callers get Status::kPermissionDenied with Execution::kNotExecuted.
   IdentitySet allowed_identities = IdentitySet::make_unrestricted();
-  /// The name from which the method's id is derived; stubs set it. A call to another name with the same id
-  /// gets Status::kUnknownMethod. If it is empty, `name` serves instead, provided that the id is derived from
-  /// that.
+  /// The name from which the method's id is derived, and the default of `name`. Registration throws Error if
+  /// the id is another one.
   std::string full_name{};
   /// The size of the largest response, or zero if it is unknown. A call reserves that much of
   /// Limits::max_server_memory_bytes until it is answered, or is refused. Without it, the server estimates

@@ -9,6 +9,7 @@
 #include "crpc/credentials.h"
 #include "crpc/fault_options.h"
 #include "crpc/method_options.h"
+#include "crpc/security_event.h"
 #include "crpc/service_name.h"
 #include "crpc/types.h"
 
@@ -82,6 +83,8 @@ struct EndpointOptions {
   /// Required with `listen`: what this server holds, such as "balances/shard-7", or
   /// ServiceName::make_unnamed(). Servers share a name only if any of them may run its calls.
   ServiceName service_name{};
+  /// Gets the denied calls and wrong keys that `log` gets as warnings (docs/security.md).
+  SecurityEventCallback on_security_event{};
 };
 
 /// Throws Error if a value is out of range or the credentials or a server's service name are missing.

@@ -42,6 +42,8 @@ struct ServerOptions {
   /// Required: what this server holds, such as "balances/shard-7", or
   /// ServiceName::make_unnamed(). Servers share a name only if any of them may run its calls.
   ServiceName service_name{};
+  /// Gets the denied calls and wrong keys that `log` gets as warnings (docs/security.md).
+  SecurityEventCallback on_security_event{};
 };
 
 /// A server with one address, several endpoint threads and a worker pool. Members are thread-safe,
@@ -59,7 +61,7 @@ class Server {
   ~Server();
 
   /// Each thread gets its own copy of `handler`, and the copies run concurrently. Throws Error after start,
-  /// if `method` is already registered or reserved (0xFF00 and above), or if several threads would copy a
+  /// if `method` is already registered or reserved (0xFF00 to 0xFFFF), or if several threads would copy a
   /// std::function, which may be `mutable`.
   void register_method(MethodId method, Handler handler, MethodOptions options = {});
   void register_method(MethodId method, Handler handler, Dispatch dispatch) {

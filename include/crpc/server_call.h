@@ -191,7 +191,7 @@ class ServerCall {
     send_reply({Status::kHandlerError, Execution::kExecuted, as_bytes(message), nullptr, error_code});
   }
   /// Answers with Execution::kNotExecuted, which lets the client issue the call again. Use it only if
-  /// the call has had no effect.
+  /// the call has had no effect. Status::kPermissionDenied also reports a SecurityEvent.
   void refuse(std::string_view message, Status status = Status::kUnavailable, std::uint32_t error_code = 0) {
     if (status == Status::kOk || status == Status::kOutcomeUnknown || status == Status::kHandlerAborted)
       throw Error("ServerCall::refuse: status must not be kOk, kOutcomeUnknown or kHandlerAborted");

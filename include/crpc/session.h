@@ -26,7 +26,7 @@ inline const std::stop_token kNoStopToken;
 /// Error if the object was awaited before or moved from.
 class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
  public:
-  CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodSelector method, Buffer request,
+  CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodId method, Buffer request,
                 const CallOptions& options, const std::stop_token& stop_token)
       : backend_(std::move(backend)),
         request_(request.get_view()),
@@ -40,7 +40,7 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
       create_extension(options, stop_token);
   }
   /// Copies `request`. If that fails, awaiting the object gives Status::kResourceExhausted.
-  CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodSelector method, ByteView request,
+  CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodId method, ByteView request,
                 const CallOptions& options, const std::stop_token& stop_token);
 
   bool await_suspend(std::coroutine_handle<> coroutine);
@@ -73,7 +73,7 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
   std::unique_ptr<Extension, ExtensionDeleter> extension_;
   Timeout timeout_;
   TimePoint deadline_;
-  MethodSelector method_;
+  MethodId method_;
   Priority priority_;
   detail::StreamRole stream_role_ = detail::StreamRole::kNone;
 };
@@ -94,49 +94,46 @@ class Session {
   /// endpoint's thread. A call that is refused locally (queue full, too large, closed) may complete on
   /// the calling thread before this function returns. A callback that resubmits must stop at
   /// Status::kClosed, which every later call gets too.
-  CallId call(MethodSelector method, ByteView request, const CallOptions& options,
-              CallCallback callback) const {
+  CallId call(MethodId method, ByteView request, const CallOptions& options, CallCallback callback) const {
     return get_backend().submit_call({.method = method, .request = request}, options, std::move(callback));
   }
   /// As above, without copying a large request.
-  CallId call(MethodSelector method, const Buffer& request, const CallOptions& options,
+  CallId call(MethodId method, const Buffer& request, const CallOptions& options,
               CallCallback callback) const {
     return get_backend().submit_call({.method = method, .request = request.get_view(), .storage = &request},
                                      options, std::move(callback));
   }
 
-  CallAwaitable call(MethodSelector method, ByteView request,
-                     const CallOptions& options = kDefaultOptions) const {
+  CallAwaitable call(MethodId method, ByteView request, const CallOptions& options = kDefaultOptions) const {
     return call(method, request, options, detail::kNoStopToken);
   }
-  CallAwaitable call(MethodSelector method, const Buffer& request,
+  CallAwaitable call(MethodId method, const Buffer& request,
                      const CallOptions& options = kDefaultOptions) const {
     return call(method, request, options, detail::kNoStopToken);
   }
   /// As above. A stop request, from any thread, has the effect of cancel; if it precedes `co_await`, the
   /// call is not submitted.
-  CallAwaitable call(MethodSelector method, ByteView request, const CallOptions& options,
+  CallAwaitable call(MethodId method, ByteView request, const CallOptions& options,
                      const std::stop_token& stop_token) const {
     return {share_backend(), method, request, options, stop_token};
   }
-  CallAwaitable call(MethodSelector method, const Buffer& request, const CallOptions& options,
+  CallAwaitable call(MethodId method, const Buffer& request, const CallOptions& options,
                      const std::stop_token& stop_token) const {
     return {share_backend(), method, request, options, stop_token};
   }
   // GCC 12 would destroy these options twice inside `co_await`. Declare them as a variable.
   template <class Request = ByteView, detail::OwningTemporary<CallOptions> Options>
-  void call(MethodSelector, const Request&, Options&&, const std::stop_token& = {}) const = delete;
-  void call(MethodSelector, ByteView, detail::BracedOnResolution, const std::stop_token& = {}) const = delete;
-  void call(MethodSelector, const Buffer&, detail::BracedOnResolution,
-            const std::stop_token& = {}) const = delete;
+  void call(MethodId, const Request&, Options&&, const std::stop_token& = {}) const = delete;
+  void call(MethodId, ByteView, detail::BracedOnResolution, const std::stop_token& = {}) const = delete;
+  void call(MethodId, const Buffer&, detail::BracedOnResolution, const std::stop_token& = {}) const = delete;
 
   /// Submits the call and waits for it; a session of an Endpoint runs the event loop meanwhile. Inside
   /// a callback or an inline handler it fails at once with Status::kWouldDeadlock.
-  [[nodiscard]] CallResult call_blocking(MethodSelector method, ByteView request,
+  [[nodiscard]] CallResult call_blocking(MethodId method, ByteView request,
                                          const CallOptions& options = {}) const {
     return submit_and_wait({.method = method, .request = request}, options);
   }
-  [[nodiscard]] CallResult call_blocking(MethodSelector method, const Buffer& request,
+  [[nodiscard]] CallResult call_blocking(MethodId method, const Buffer& request,
                                          const CallOptions& options = {}) const {
     return submit_and_wait({.method = method, .request = request.get_view(), .storage = &request}, options);
   }

@@ -20,7 +20,7 @@ template <class Values>
 class StatisticsTable {
  public:
   struct Row : Values {
-    std::uint32_t id = 0;
+    std::uint64_t id = 0;
     std::string_view name;  ///< Valid until the process exits.
   };
 
@@ -39,14 +39,14 @@ class StatisticsTable {
     for (const Node* node = head_; node != nullptr; node = node->next) visitor(node->row);
   }
   /// Returns the first row with `id`, or null.
-  const Row* find_row(std::uint32_t id) const {
+  const Row* find_row(std::uint64_t id) const {
     for (const Node* node = head_; node != nullptr; node = node->next) {
       if (node->row.id == id) return &node->row;
     }
     return nullptr;
   }
   /// `name` must stay valid until the process exits.
-  Row& find_or_add_row(std::uint32_t id, std::string_view name = {}) {
+  Row& find_or_add_row(std::uint64_t id, std::string_view name = {}) {
     std::unique_ptr<Node> new_node;
     for (std::atomic<Node*>* link = &head_;; link = &link->load()->next) {
       Node* node = *link;

@@ -66,6 +66,7 @@ struct NodeOptions {
   HardwareOptions hardware{};
   Interceptor interceptor{};
   ServiceName service_name = ServiceName::make_unnamed();
+  SecurityEventCallback on_security_event{};
 };
 
 /// Runs for each endpoint of a node at every start, to register methods or open sessions.

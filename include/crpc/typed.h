@@ -136,25 +136,13 @@ class EncodedMessage {
   std::array<std::byte, kInlineBytes> inline_bytes_;
 };
 
-/// A view of a method's name with its hashes, so that a call need not compute them. GCC 12 crashes in a
-/// coroutine if a default member initializer of Method does that.
-struct MethodName : std::string_view {
-  constexpr MethodName() = default;
-  template <class Text>
-  requires std::convertible_to<const Text&, std::string_view>
-  constexpr MethodName(const Text& text)  // NOLINT(google-explicit-constructor)
-      : std::string_view(text), selector(MethodSelector::from_name(*this)) {}
-  constexpr MethodName(const char* text, std::size_t size) : MethodName(std::string_view(text, size)) {}
-  template <std::contiguous_iterator Iterator>
-  constexpr MethodName(Iterator first, Iterator last) : MethodName(std::string_view(first, last)) {}
-
-  MethodSelector selector;
-};
-
 inline std::string format_parse_error(const std::string& message_kind, MethodId method, ByteView input) {
   return "the " + message_kind + " of method " + std::to_string(method) + " (" +
          std::to_string(input.size()) + " bytes) does not parse as the method's " + message_kind + " type";
 }
+
+/// Throws Error if `method` is the 16-bit id that an outdated stub has derived from `name`.
+void check_method_number(MethodId method, std::string_view name);
 
 /// Completes a call whose request could not be encoded as Status::kResourceExhausted.
 CallId refuse_unallocated_call(const Session& session, CallCallback callback);
@@ -290,8 +278,8 @@ template <class Response>
 class [[nodiscard]] TypedAwaitable {
  public:
   template <class Request>
-  TypedAwaitable(const Session& session, MethodSelector method, const Request& request,
-                 const CallOptions& options, const std::stop_token& stop_token)
+  TypedAwaitable(const Session& session, MethodId method, const Request& request, const CallOptions& options,
+                 const std::stop_token& stop_token)
       : request_(request), awaitable_(session.call(method, request_.get_buffer(), options, stop_token)) {
     if (request_.has_allocation_failed()) [[unlikely]]
       awaitable_.record_allocation_failure(options, stop_token);
@@ -305,8 +293,8 @@ class [[nodiscard]] TypedAwaitable {
     return awaitable_.await_suspend(coroutine);
   }
   TypedResult<Response> await_resume() {
-    if (awaitable_.has_plain_response()) return {awaitable_.method_.id, awaitable_.get_plain_response()};
-    return {awaitable_.method_.id, awaitable_.await_resume()};
+    if (awaitable_.has_plain_response()) return {awaitable_.method_, awaitable_.get_plain_response()};
+    return {awaitable_.method_, awaitable_.await_resume()};
   }
 
  private:
@@ -362,15 +350,20 @@ class TypedCall {
 /// A method id with its message types, shared by client and server:
 ///
 ///     constexpr crpc::Method<DebitRequest, DebitResponse> kDebit{1};
+///     constexpr auto kCredit = crpc::Method<CreditRequest, CreditResponse>::from_name("bank.Shard/Credit");
 ///
 /// A message that does not parse gives Status::kInvalidMessage: with Execution::kNotExecuted for a
 /// request, and with Execution::kExecuted for a response.
 template <class Request, class Response>
 struct Method {
   MethodId id;
-  /// The default of MethodOptions::name. If `id` is derived from it, it is also the MethodOptions::full_name,
-  /// and calls carry its fingerprint.
-  detail::MethodName name{};
+  /// The default of MethodOptions::name.
+  std::string_view name{};
+
+  /// Returns the named method `full_name`, such as "bank.Shard/Debit". The text must outlive the result.
+  static constexpr Method from_name(std::string_view full_name) {
+    return {derive_method_id(full_name), full_name};
+  }
 
   /// As Session::call, with a callback that takes a TypedResult<Response> and is not a coroutine.
   template <detail::NonCoroutineFunction<TypedResult<Response>> Function>
@@ -384,12 +377,12 @@ struct Method {
     if (message.has_allocation_failed()) [[unlikely]]
       return detail::refuse_unallocated_call(session, std::move(decoder));
     return message.visit_bytes(
-        [&](const auto& bytes) { return session.call(get_selector(), bytes, options, std::move(decoder)); });
+        [&](const auto& bytes) { return session.call(id, bytes, options, std::move(decoder)); });
   }
 
   TypedAwaitable<Response> call(const Session& session, const Request& request, const CallOptions& options,
                                 const std::stop_token& stop_token = detail::kNoStopToken) const {
-    return {session, get_selector(), request, options, stop_token};
+    return {session, id, request, options, stop_token};
   }
   TypedAwaitable<Response> call(const Session& session, const Request& request) const {
     const CallOptions options;
@@ -408,8 +401,8 @@ struct Method {
     const detail::EncodedMessage message(request);
     if (message.has_allocation_failed()) [[unlikely]]
       return decode_result(detail::refuse_unallocated_blocking_call(session, options));
-    return decode_result(message.visit_bytes(
-        [&](const auto& bytes) { return session.call_blocking(get_selector(), bytes, options); }));
+    return decode_result(
+        message.visit_bytes([&](const auto& bytes) { return session.call_blocking(id, bytes, options); }));
   }
 
   /// Decodes an untyped result, such as a resolution.
@@ -422,7 +415,7 @@ struct Method {
     if (detail::is_empty_callable(handler))
       throw Error("the handler of method " + std::to_string(id) + " is empty");
     if (options.name.empty()) options.name = name;
-    if (get_selector().fingerprint != 0) options.full_name = name;
+    detail::check_method_number(id, name);
     const bool may_hide_state = detail::may_hide_state(handler);
     auto target = wrap_handler(std::move(handler));
     if constexpr (detail::MutableFunction<Function, Request> ||
@@ -468,8 +461,6 @@ struct Method {
   }
 
  private:
-  MethodSelector get_selector() const { return name.selector.id == id ? name.selector : MethodSelector(id); }
-
   /// Refuses `call` if `input`, its request, does not parse.
   static bool decode_request(ServerCall& call, ByteView input, Request& request) {
     if (Codec<Request>::decode_message(input, request)) return true;

@@ -12,7 +12,9 @@ namespace crpc {
 using Duration = std::chrono::nanoseconds;
 using TimePoint = std::chrono::steady_clock::time_point;
 using ByteView = std::span<const std::byte>;
-using MethodId = std::uint16_t;
+/// A number that the application chooses, up to kLastMethodNumber, or derive_method_id of a name.
+using MethodId = std::uint64_t;
+inline constexpr MethodId kLastMethodNumber = 0xFFFF;
 
 /// A Duration that any std::chrono::duration converts to without overflow: `hours::max()` becomes
 /// Duration::max().

@@ -22,7 +22,7 @@ struct CallAwaitable::Extension {
   bool has_allocation_failed = false;
 };
 
-CallAwaitable::CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodSelector method,
+CallAwaitable::CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodId method,
                              ByteView request, const CallOptions& options, const std::stop_token& stop_token)
     : CallAwaitable(std::move(backend), method, Buffer(), options, stop_token) {
   try {

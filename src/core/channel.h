@@ -70,10 +70,9 @@ struct Channel {
 
   /// Returns the largest payload that this side sends as an entry of a run.
   std::size_t get_small_message_limit() const {
-    static_assert(sizeof(ClientHeader) + kFrameBytes<FingerprintFrame> + sizeof(RequestEntry) <=
-                  sizeof(AckHeader) + sizeof(AnswerEntry));
-    constexpr std::size_t kOverheadBytes =
-        sizeof(AckHeader) + kFrameBytes<AnswersFrame> + sizeof(AnswerEntry);
+    constexpr std::size_t kOverheadBytes = std::max(
+        sizeof(ClientHeader) + kFrameBytes<MethodFrame> + kFrameBytes<RequestsFrame> + sizeof(RequestEntry),
+        sizeof(AckHeader) + kFrameBytes<AnswersFrame> + sizeof(AnswerEntry));
     return std::min(
         {std::size_t{max_message_bytes}, kMaxSmallMessageBytes, max_plaintext_bytes - kOverheadBytes});
   }

@@ -11,6 +11,7 @@
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
 #include "core/recovery/fan_out_detector.h"
+#include "core/server/security_reporter.h"
 #include "crpc/options.h"
 #include "crypto/key_ring.h"
 #include "util/block_pool.h"
@@ -102,6 +103,7 @@ class CoreContext {
   SourcePortPool source_ports;
   PathErrorLog path_errors;
   Address listen_address;
+  SecurityReporter security{*this};
   /// Server: the thread that runs the engine.
   ThreadContext* thread = nullptr;
   /// Server: counts the connections of each key.

@@ -93,6 +93,7 @@ void EventLoop::shut_down() {
   if (run_continuations()) client_.shut_down();
   if (server_) server_->run_pending_work(receiver_.get_horizon());
   if (pool_thread_) pool_thread_->shut_down();
+  context_.security.flush_events();
   context_.writer.flush_batches();
 }
 

@@ -80,6 +80,7 @@ bool PooledSocket::poll_once(TimePoint now, TimePoint busy_start_time) {
 void PooledSocket::flush_replies() {
   engine_.run_pending_work(receiver_.get_horizon());
   context_.writer.flush_batches();
+  context_.security.flush_events();
 }
 
 void PooledSocket::set_credentials(const Credentials& credentials) {

@@ -65,7 +65,6 @@ struct ClientThread::CallRecord {
   CallId id;
   TimePoint submit_time;
   TimePoint deadline;
-  std::uint32_t method_fingerprint;
   MethodId method;
   std::uint16_t inline_request_bytes;
   Priority priority;
@@ -227,7 +226,6 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
                                       id,
                                       submit_time,
                                       deadline,
-                                      submission.method.fingerprint,
                                       submission.method,
                                       static_cast<std::uint16_t>(inline_request.size()),
                                       options.priority,
@@ -541,11 +539,8 @@ void ClientThread::forward_call(CallRecord& record) {
     suffix += sizeof(CallExtension);
     options.metadata = MetadataView({suffix + record.inline_request_bytes, extension.metadata_bytes});
   }
-  Submission submission{MethodSelector(record.method, record.method_fingerprint),
-                        {suffix, record.inline_request_bytes},
-                        nullptr,
-                        record.id,
-                        record.submit_time};
+  Submission submission{
+      record.method, {suffix, record.inline_request_bytes}, nullptr, record.id, record.submit_time};
   if (!storage.empty()) {
     submission.request = storage.get_view();
     submission.storage = &storage;

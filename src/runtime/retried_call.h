@@ -118,7 +118,7 @@ struct alignas(64) RetriedCall {
 
   /// The result of the latest attempt, from its completion to the next attempt.
   std::optional<CallResult> result;
-  MethodSelector method;
+  MethodId method = 0;
   StreamRole stream_role = StreamRole::kNone;
   AttemptStart attempt_start;
   CallOptions options;

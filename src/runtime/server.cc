@@ -86,6 +86,7 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
     endpoint_options.interceptor = options.interceptor;
     endpoint_options.listen = options.listen;
     endpoint_options.service_name = options.service_name;
+    endpoint_options.on_security_event = options.on_security_event;
     return endpoint_options;
   };
   std::shared_ptr<detail::SocketGroup> sockets;
@@ -136,9 +137,8 @@ Handler detail::apply_dispatch(Server& server, MethodId method, const Handler& h
 }
 
 void Server::register_method(MethodId method, Handler handler, MethodOptions options) {
-  if (method >= kFirstReservedMethod) {
-    throw Error(
-        fmt::format("method {} is reserved: method ids must be below {}", method, kFirstReservedMethod));
+  if (is_reserved_method(method)) {
+    throw Error(fmt::format("method {} is reserved: a method number must be below 65280 (0xFF00)", method));
   }
   if (!handler) throw Error(fmt::format("the handler of method {} is empty", method));
   if (handler.is_mutable()) {

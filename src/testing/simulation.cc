@@ -91,7 +91,8 @@ Node& Simulation::add_service(ServiceCallback on_start, const ServerOptions& ser
                                     .thread_count = server_options.thread_count,
                                     .hardware = hardware,
                                     .interceptor = server_options.interceptor,
-                                    .service_name = server_options.service_name});
+                                    .service_name = server_options.service_name,
+                                    .on_security_event = server_options.on_security_event});
 }
 
 void Simulation::set_default_link(const LinkOptions& options) { state_->network.set_default_link(options); }

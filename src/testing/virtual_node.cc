@@ -44,7 +44,8 @@ VirtualNode::VirtualNode(VirtualNetwork& network, const testing::NodeOptions& op
                         .tuning = options.tuning,
                         .log = options.log,
                         .interceptor = options.interceptor,
-                        .service_name = options.service_name},
+                        .service_name = options.service_name,
+                        .on_security_event = options.on_security_event},
       thread_count_(options.thread_count),
       on_start_(std::move(on_start)) {
   validate_node_options(options);

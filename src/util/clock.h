@@ -13,6 +13,10 @@ class Clock {
   virtual TimePoint get_recent_time() const { return get_time(); }
   /// As get_recent_time, but about 20 us old at most.
   virtual TimePoint get_coarse_time() const { return get_time(); }
+  /// Returns the time of day, for reports only. That of a virtual clock starts in 1970.
+  virtual std::chrono::system_clock::time_point get_system_time() const {
+    return std::chrono::system_clock::time_point(get_time().time_since_epoch());
+  }
 };
 
 /// Returns `time + duration`, or TimePoint::max() if that overflows.

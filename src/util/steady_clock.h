@@ -33,6 +33,9 @@ class SteadyClock final : public Clock {
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
   TimePoint get_recent_time() const override { return cache_.get_time(); }
   TimePoint get_coarse_time() const override { return coarse_cache_.get_time(); }
+  std::chrono::system_clock::time_point get_system_time() const override {
+    return std::chrono::system_clock::now();
+  }
 
  private:
   mutable RecentTimeCache cache_;

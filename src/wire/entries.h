@@ -22,6 +22,13 @@ inline constexpr std::uint32_t kMaxSessionsPerConnection = 1U << (32 - kEntryLen
 inline constexpr std::size_t kMaxErrorMessageBytes = 400;
 inline constexpr std::size_t kMaxEncodedMetadataBytes = 1024;
 
+/// A method whose id is not below this needs a MethodFrame, until the server has given it an alias. The
+/// aliases are the codes from here up to kLongMethodCode.
+inline constexpr std::uint16_t kFirstMethodAlias = 0xFF40;
+/// Stands for the method of the latest MethodFrame in the datagram.
+inline constexpr std::uint16_t kLongMethodCode = 0xFFFF;
+inline constexpr std::size_t kMaxMethodAliasCount = kLongMethodCode - kFirstMethodAlias;
+
 /// What every transmission of a request states about its call.
 struct CallParameters {
   static constexpr std::uint16_t kTimingFlag = 0x8000;
@@ -30,7 +37,8 @@ struct CallParameters {
   static constexpr std::uint16_t kDiscardFlag = 0x0001;
   static constexpr unsigned kMantissaBits = 9;
 
-  WireInteger<2> method;
+  /// A method number below kFirstMethodAlias, an alias, or kLongMethodCode.
+  WireInteger<2> method_code;
   /// The remaining microseconds as a mantissa and a 5-bit exponent, and the flags.
   WireInteger<2> budget;
 

@@ -40,14 +40,15 @@ bool decode_frames(ByteView bytes, Visitor visitor) {
 template <class Visitor>
 bool decode_client_frames(ByteView bytes, Visitor visitor) {
   return decode_frames<RequestsFrame, PushFrame, PullFrame, ReleaseFrame, PollFrame, CancelFrame, PingFrame,
-                       CloseFrame, MtuProbeFrame, PathResponseFrame, KeyOfferFrame, FingerprintFrame>(
-      bytes, visitor);
+                       CloseFrame, MtuProbeFrame, PathResponseFrame, KeyOfferFrame, MethodFrame>(bytes,
+                                                                                                 visitor);
 }
 
 template <class Visitor>
 bool decode_server_frames(ByteView bytes, Visitor visitor) {
   return decode_frames<AnswersFrame, DataFrame, OutcomesFrame, HoldFrame, TimingFrame, MoreOutcomesFrame,
-                       CloseFrame, MtuReplyFrame, PathChallengeFrame, KeyChoiceFrame>(bytes, visitor);
+                       CloseFrame, MtuReplyFrame, PathChallengeFrame, MethodAliasFrame, KeyChoiceFrame>(
+      bytes, visitor);
 }
 
 /// Passes each entry of the run `frame` to `visitor`. Returns false at the first one that is malformed.

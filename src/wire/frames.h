@@ -27,7 +27,7 @@ enum class FrameType : std::uint8_t {
   kClose = 8,  ///< Also from the server.
   kMtuProbe = 9,
   kPathResponse = 10,
-  kFingerprint = 11,
+  kMethod = 11,
   kKeyOffer = 15,
   // From the server.
   kAnswers = 16,
@@ -38,6 +38,7 @@ enum class FrameType : std::uint8_t {
   kMtuReply = 21,
   kPathChallenge = 22,
   kHold = 23,
+  kMethodAlias = 30,
   kKeyChoice = 31,
 };
 
@@ -75,10 +76,20 @@ struct PushFrame {
   }
 };
 
-/// With kFingerprintFeature: the MethodSelector::fingerprint of the calls in the next frame.
-struct FingerprintFrame {
-  static constexpr FrameType kType = FrameType::kFingerprint;
-  WireInteger<4> fingerprint;
+/// The method of the later calls in this datagram that have kLongMethodCode.
+struct MethodFrame {
+  static constexpr FrameType kType = FrameType::kMethod;
+  WireInteger<8> method;
+};
+
+/// Answers a MethodFrame. The alias never changes while the connection lasts, so the loss, repetition or
+/// reordering of either frame is harmless.
+struct MethodAliasFrame {
+  static constexpr FrameType kType = FrameType::kMethodAlias;
+  WireInteger<8> method;
+  WireInteger<2> alias;
+
+  bool is_valid() const { return alias >= kFirstMethodAlias && alias != kLongMethodCode; }
 };
 
 /// Asks for a byte range of a response or, with `byte_count` zero, for the call's answer again.

@@ -412,6 +412,40 @@ TEST_F(CApiTest, OptionsReachTheLibrary) {
   }
 }
 
+TEST_F(CApiTest, CallByNameRunsOnlyItsOwnMethod) {
+  server.run_on_endpoints([](crpc::Endpoint& endpoint, std::size_t /*thread_index*/) {
+    endpoint.register_method(crpc::derive_method_id("bank.Shard/HoldPayout"),
+                             [](crpc::ServerCall call) { call.respond(call.request()); });
+  });
+  const auto call_by_name = [this](const char* method_name) {
+    return create_owned(crpc_result_destroy, crpc_session_call_blocking_by_name, session.get(), method_name,
+                        "a", 1, options.get());
+  };
+  EXPECT_EQ(get_response(call_by_name("bank.Shard/HoldPayout").get()), "a");
+  // A 16-bit hash of this name is that of HoldPayout.
+  EXPECT_EQ(crpc_result_get_status(call_by_name("bank.Shard/ListInvoice").get()), CRPC_STATUS_UNKNOWN_METHOD);
+  for (const char* method_name : std::array<const char*, 2>{"", nullptr}) {
+    EXPECT_THAT([&] { call_by_name(method_name); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("`method_name`")));
+  }
+
+  for (const auto& [method_name, expected_status] :
+       {std::pair{"bank.Shard/HoldPayout", CRPC_STATUS_OK},
+        {"bank.Shard/ListInvoice", CRPC_STATUS_UNKNOWN_METHOD}}) {
+    auto* const promise = new std::promise<crpc_status>;
+    std::future<crpc_status> status = promise->get_future();
+    const auto store_status = [](const crpc_result* result, void* user_data) {
+      const std::unique_ptr<std::promise<crpc_status>> target(
+          static_cast<std::promise<crpc_status>*>(user_data));
+      target->set_value(crpc_result_get_status(result));
+    };
+    ASSERT_EQ(take_message(crpc_session_call_by_name(session.get(), method_name, "a", 1, options.get(),
+                                                     store_status, nullptr, promise, nullptr)),
+              "");
+    EXPECT_EQ(status.get(), expected_status);
+  }
+}
+
 TEST_F(CApiTest, SessionNeedsAServiceNameOrTheOptOut) {
   const auto throws_error = testing::ThrowsMessage<std::runtime_error>(testing::AllOf(
       HasSubstr("crpc_session_options_set_service_name"), HasSubstr("crpc_session_options_set_unnamed")));

@@ -46,15 +46,15 @@ def generate_method_ids(*sources: str) -> dict[str, int]:
     """Returns the id of each method by its full name."""
     with generate_stubs(*sources) as directory:
         text = "".join(path.read_text() for path in directory.glob("*.crpc.h"))
-    return {name: int(number) for number, name in re.findall(r'\{(\d+), "(.*)"\}', text)}
+    return {name: int(number) for number, name in re.findall(r'\{(\d+)U, "(.*)"\}', text)}
 
 
 class PluginTest(unittest.TestCase):
     def test_ids_do_not_depend_on_order_or_other_methods(self) -> None:
-        expected = {"bank.Shard/Debit": 34684, "bank.Shard/Credit": 51459}
+        expected = {"bank.Shard/Debit": 14074753391783494236, "bank.Shard/Credit": 2014348469239907363}
         self.assertEqual(generate_method_ids(format_service("Shard", "Debit", "Credit")), expected)
         self.assertEqual(generate_method_ids(format_service("Shard", "Refund", "Credit", "Debit")),
-                         expected | {"bank.Shard/Refund": 34092})
+                         expected | {"bank.Shard/Refund": 8902557546501923596})
 
     def test_methods_may_have_the_names_of_macros_and_keywords(self) -> None:
         with generate_stubs(format_service("Shard", "Debit")) as directory:
@@ -81,13 +81,9 @@ class PluginTest(unittest.TestCase):
         with self.assertRaisesRegex(GenerationError, "bank.Shard/__Asm starts with two underscores"):
             generate_method_ids(format_service("Shard", "__Asm"))
 
-    def test_rejects_an_id_collision_in_one_service(self) -> None:
-        with self.assertRaisesRegex(GenerationError, "Method774 and .*Method2550 .* method id 36143"):
-            generate_method_ids(format_service("Shard", "Method774", "Method2550"))
-
-    def test_rejects_an_id_collision_between_files(self) -> None:
-        with self.assertRaisesRegex(GenerationError, "bank.Shard/.* and bank.Audit/.* method id"):
-            generate_method_ids(format_service("Shard", "Method84"), format_service("Audit", "Method678"))
+    def test_names_whose_short_hashes_collide_get_different_ids(self) -> None:
+        method_ids = generate_method_ids(format_service("Shard", "Method774", "Method2550"))
+        self.assertEqual(len(set(method_ids.values())), 2)
 
     def test_rejects_a_function_name_collision(self) -> None:
         for first, second, function in [("GetURL", "GetUrl", "get_url"),

@@ -68,7 +68,8 @@ class EndpointPair {
   }
 
   void register_methods(Endpoint& endpoint) {
-    endpoint.register_method(kEcho, [](ServerCall call) { call.respond(call.request()); });
+    for (const MethodId method : {MethodId{kEcho}, kNamedMethod})
+      endpoint.register_method(method, [](ServerCall call) { call.respond(call.request()); });
     endpoint.register_method(kLargeResponse,
                              [](ServerCall call) { call.respond(ByteView(kPayload).first(6000)); });
     endpoint.register_method(kDeferred,
@@ -104,7 +105,8 @@ class EndpointPair {
     const std::uint32_t method_bits = input_.read_byte();
     Metadata metadata;
     if (method_bits >= 192) metadata.set("key", as_text(kPayload).substr(0, (method_bits - 192) * 16));
-    last_call_id_ = session.call(method_bits % kMethodCount, ByteView(kPayload).first(kSizes[bits & 7]),
+    last_call_id_ = session.call(method_bits % 7 == 0 ? kNamedMethod : method_bits % kMethodCount,
+                                 ByteView(kPayload).first(kSizes[bits & 7]),
                                  {.timeout = (bits & 8) != 0 ? 100us : kMaxTimeout,
                                   .priority = static_cast<Priority>((bits >> 5) % 3),
                                   .record_timing = (bits & 16) != 0,

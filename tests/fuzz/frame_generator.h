@@ -3,10 +3,13 @@
 #include <array>
 #include <vector>
 
+#include "crpc/method_id.h"
 #include "fuzz/input_reader.h"
 #include "wire/frames.h"
 
 namespace crpc::fuzz {
+
+inline constexpr MethodId kNamedMethod = derive_method_id("fuzz.Service/Echo");
 
 /// Builds well-formed frames whose sequences and sizes are close to those of a short conversation. Byte edits
 /// rarely produce these.
@@ -46,8 +49,11 @@ class FrameGenerator {
   }
 
   void append_client_frame(std::uint32_t selector) {
-    const detail::CallParameters parameters{input_.read_byte() % 5, input_.read_byte() << 8 | 255};
-    switch (selector % 7) {
+    constexpr std::array<std::uint16_t, 8> kMethodCodes{
+        0, 1, 2, 3, 4, detail::kFirstMethodAlias, detail::kFirstMethodAlias + 1, detail::kLongMethodCode};
+    const detail::CallParameters parameters{kMethodCodes[input_.read_byte() % kMethodCodes.size()],
+                                            input_.read_byte() << 8 | 255};
+    switch (selector % 8) {
       case 0:
         return append_run<detail::RequestsFrame>({payload_bytes_, parameters}, 1 + selector / 64);
       case 1:
@@ -64,6 +70,8 @@ class FrameGenerator {
         payload_bytes_ = (1 + sequence_) * sizeof(detail::KeyProof);
         append_frame<detail::KeyOfferFrame>(payload_bytes_);
         return append_payload(selector / 128);
+      case 6:
+        return append_frame<detail::MethodFrame>(selector >= 128 ? kNamedMethod : sequence_);
       default:
         return append_frame<detail::PollFrame>(message_bytes_);
     }
@@ -81,6 +89,8 @@ class FrameGenerator {
                                         offset_, payload_bytes_);
         return append_payload(0);
       default:
+        if (selector >= 224)
+          return append_frame<detail::MethodAliasFrame>(kNamedMethod, detail::kFirstMethodAlias + sequence_);
         if (selector >= 128)
           return append_frame<detail::KeyChoiceFrame>(sequence_, detail::KeyProof{offset_, {}});
         return append_frame<detail::TimingFrame>(sequence_, offset_, message_bytes_);

@@ -37,6 +37,12 @@ struct WithConstructorTemplate : Empty {
   char kind = 0;
   Cents cents = 0;
 };
+template <>
+inline constexpr bool crpc::kHasNoPointers<WithConstructor> = true;
+template <>
+inline constexpr bool crpc::kHasNoPointers<WithLongArray> = true;
+template <>
+inline constexpr bool crpc::kHasNoPointers<WithConstructorTemplate> = true;
 
 // No member has the stale value, so only padding can.
 int main() {

@@ -42,7 +42,7 @@ BankRequest decode_bank_request(ByteView bytes) {
 }
 
 void set_bank_result(Operation& operation, const BankRequest& request, const BankResult& result) {
-  const bool is_padded = operation.get_method() == MethodSelector(kWholeBankMethod);
+  const bool is_padded = operation.get_method() == MethodId(kWholeBankMethod);
   write_padded_message(
       result, result.call_id,
       operation.allocate_result(sizeof(result) + (is_padded ? request.response_padding_bytes : 0)));

@@ -34,7 +34,8 @@ std::string describe_type(FrameType type) {
                                                        {FrameType::kPathResponse, "PATH_RESPONSE"},
                                                        {FrameType::kKeyOffer, "KEY_OFFER"},
                                                        {FrameType::kKeyChoice, "KEY_CHOICE"},
-                                                       {FrameType::kFingerprint, "FINGERPRINT"}};
+                                                       {FrameType::kMethod, "METHOD"},
+                                                       {FrameType::kMethodAlias, "METHOD_ALIAS"}};
   return kNames.contains(type) ? kNames.at(type) : fmt::format("type={}", static_cast<int>(type));
 }
 

@@ -108,9 +108,9 @@ FrameChecker::TransmittedCall* FrameChecker::check_request(std::uint64_t sequenc
                                                            ByteView request_prefix) {
   TransmittedCall* call = calls_.contains(sequence)
                               ? find_call(sequence)
-                              : add_call(sequence, session_index, parameters.method, request_prefix);
+                              : add_call(sequence, session_index, parameters.method_code, request_prefix);
   if (call != nullptr)
-    history_.check_transmission(*call->record, parameters.method, parameters.get_remaining_time());
+    history_.check_transmission(*call->record, parameters.method_code, parameters.get_remaining_time());
   return call;
 }
 

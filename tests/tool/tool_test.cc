@@ -199,9 +199,7 @@ TEST_F(ToolTest, CallsAMethodByName) {
   EXPECT_THAT(run_on_server("call", "/bank.Shard/Debit").output, HasSubstr("debited"));
 }
 
-TEST_F(ToolTest, NameWithTheIdOfAnotherMethodIsUnknown) {
-  static_assert(derive_method_id("ledger.Shard/ChargeBalance") ==
-                derive_method_id("ledger.Shard/ReadInterest"));
+TEST_F(ToolTest, NameWithTheShortHashOfAnotherMethodIsUnknown) {
   create_server();
   server->register_method(derive_method_id("ledger.Shard/ChargeBalance"),
                           [](ServerCall call) { call.respond(as_bytes("charged")); },
@@ -232,7 +230,7 @@ TEST_F(ToolTest, InvalidInputIsNamedAndSendsNoCall) {
       {run_on_server("call", "1 --service a --any-service"), "excludes"},
       {run_tool("call --key-file cluster.key " + server->get_local_address().to_string() + " 1"),
        "--service NAME or --any-service"},
-      {run_on_server("call", "65537"), "0 to 65535"},
+      {run_on_server("call", "18446744073709551617"), "64-bit number"},
       {run_on_server("call", "1 --hex abc"), "hexadecimal"},
       {run_on_server("call", "1 --hex 00 --text a"), "excludes"},
       {run_on_server("call", "1 --input missing.bin"), "missing.bin"},

@@ -36,7 +36,7 @@ class ServerConnection {
                                             : crpc::SessionOptions{.service_name = arguments.service_name})),
         options_{.timeout = std::chrono::milliseconds(arguments.timeout_ms)} {}
 
-  crpc::CallResult call_method(crpc::MethodSelector method, std::string_view request) {
+  crpc::CallResult call_method(crpc::MethodId method, std::string_view request) {
     return session_.call_blocking(method, crpc::as_bytes(request), options_);
   }
 

@@ -24,7 +24,7 @@ struct Arguments {
   std::uint32_t ping_interval_ms = 200;
   std::uint32_t ping_bytes = 0;
 
-  crpc::MethodSelector method;
+  crpc::MethodId method = 0;
   std::string request_text;
   std::string request_hex;
   std::string request_path;

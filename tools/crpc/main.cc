@@ -28,9 +28,9 @@ Exit codes:
   3  the outcome is unknown: the handler may have run, or the shard may still change)";
 
 /// Unlike the conversion of CLI11, this reads "010" as 10, not as octal.
-crpc::MethodSelector parse_method_id(std::string_view text) {
+crpc::MethodId parse_method_id(std::string_view text) {
   if (text.find('/') != std::string_view::npos)
-    return crpc::MethodSelector::from_name(text.substr(text.starts_with('/') ? 1 : 0));
+    return crpc::derive_method_id(text.substr(text.starts_with('/') ? 1 : 0));
   const bool is_hexadecimal = text.starts_with("0x") || text.starts_with("0X");
   const char* end = text.data() + text.size();
   crpc::MethodId method = 0;
@@ -38,7 +38,7 @@ crpc::MethodSelector parse_method_id(std::string_view text) {
       std::from_chars(text.data() + (is_hexadecimal ? 2 : 0), end, method, is_hexadecimal ? 16 : 10);
   if (parsed.ec != std::errc{} || parsed.ptr != end) {
     throw crpc::Error(
-        fmt::format("method is {}, but must be a number from 0 to 65535 or package.Service/Method", text));
+        fmt::format("method is {}, but must be an unsigned 64-bit number or package.Service/Method", text));
   }
   return method;
 }
@@ -144,7 +144,7 @@ void add_call_options(CLI::App& command, Arguments& arguments) {
   command
       .add_option_function<std::string>(
           "method", [&arguments](const std::string& text) { arguments.method = parse_method_id(text); },
-          "Method id, 0 to 65535: decimal, or hexadecimal after 0x; or package.Service/Method")
+          "Method id: decimal, or hexadecimal after 0x; or package.Service/Method")
       ->type_name("ID")
       ->required();
   auto* text = command.add_option("--text", arguments.request_text,

@@ -31,9 +31,6 @@ class Generator final : public protobuf::compiler::CodeGenerator {
     try {
       if (!parameter.empty())
         throw crpc::Error("unknown option '" + parameter + "': the plugin has no options");
-      std::vector<const protobuf::FileDescriptor*> files;
-      context->ListParsedFiles(&files);
-      crpc_plugin::check_method_ids(files);
       const std::string header = crpc_plugin::generate_header(*file);
       const std::unique_ptr<protobuf::io::ZeroCopyOutputStream> output(
           context->Open(protobuf::compiler::StripProto(file->name()) + ".crpc.h"));

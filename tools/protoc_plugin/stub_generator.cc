@@ -75,7 +75,7 @@ class {name}Client {{
 )";
 
 constexpr std::string_view kConstantTemplate =
-    "  static constexpr ::crpc::Method<{request}, {response}> {constant}{{{id}, \"{full_name}\"}};\n";
+    "  static constexpr ::crpc::Method<{request}, {response}> {constant}{{{id}U, \"{full_name}\"}};\n";
 constexpr std::string_view kOptionTemplate = "    ::crpc::MethodOptions {function}{{}};\n";
 constexpr std::string_view kRegistrationTemplate =
     "    {constant}.register_member(server, implementation, &Implementation::{function}, "
@@ -179,22 +179,6 @@ std::string format_service(const ServiceDescriptor& service) {
 }
 
 }  // namespace
-
-void check_method_ids(const std::vector<const FileDescriptor*>& files) {
-  std::map<crpc::MethodId, std::string> methods_by_id;
-  for (const FileDescriptor* file : files) {
-    for (int service_index = 0; service_index < file->service_count(); ++service_index) {
-      const ServiceDescriptor& service = *file->service(service_index);
-      for (int index = 0; index < service.method_count(); ++index) {
-        const std::string name = get_full_name(*service.method(index));
-        if (const auto [entry, is_new] = methods_by_id.emplace(crpc::derive_method_id(name), name); !is_new) {
-          throw crpc::Error(fmt::format("{} and {} both have the method id {}; rename the newer method",
-                                        entry->second, name, entry->first));
-        }
-      }
-    }
-  }
-}
 
 std::string generate_header(const FileDescriptor& file) {
   std::string text;

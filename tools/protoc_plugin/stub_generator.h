@@ -7,9 +7,6 @@
 
 namespace crpc_plugin {
 
-/// Throws crpc::Error if two methods of `files` have the same id.
-void check_method_ids(const std::vector<const google::protobuf::FileDescriptor*>& files);
-
 /// Returns the header with the stubs of `file`. Throws crpc::Error for a service that cannot be generated.
 std::string generate_header(const google::protobuf::FileDescriptor& file);
 

@@ -19,8 +19,8 @@ end
 local DATAGRAM_NAMES = {"HELLO", "WELCOME", "NOTICE", "RESET", [CLIENT_DATA] = "Client data",
                         [SERVER_DATA] = "Server data"}
 local FRAME_NAMES = enumerate_names([[PADDING REQUESTS PUSH PULL CANCEL RELEASE POLL PING CLOSE MTU_PROBE
-  PATH_RESPONSE FINGERPRINT 15 KEY_OFFER ANSWERS OUTCOMES DATA TIMING MORE_OUTCOMES MTU_REPLY PATH_CHALLENGE
-  HOLD 31 KEY_CHOICE]])
+  PATH_RESPONSE METHOD 15 KEY_OFFER ANSWERS OUTCOMES DATA TIMING MORE_OUTCOMES MTU_REPLY PATH_CHALLENGE
+  HOLD 30 METHOD_ALIAS KEY_CHOICE]])
 local ANSWER_NAMES = enumerate_names("RESPONSE FAILURE REFUSAL PENDING RECEIVING")
 local VALUE_NAMES = {
   type = DATAGRAM_NAMES,
@@ -112,7 +112,8 @@ local FRAME_LAYOUTS = {
   PUSH = define_layout(CALL .. [[session 3, method 2, budget 2, request_bytes 4, metadata_bytes 2, allowance 3,
     offset 4, length 2]]),
   PULL = define_layout(CALL .. "session 3, offset 4, byte_count 3"),
-  FINGERPRINT = define_layout("frame_type 1, fingerprint 4"),
+  METHOD = define_layout("frame_type 1, method_id 8"),
+  METHOD_ALIAS = define_layout("frame_type 1, method_id 8, alias 2"),
   CANCEL = define_layout(CALL .. "session 3"),
   RELEASE = define_layout("frame_type 1, first_sequence 6, count 2"),
   POLL = define_layout("frame_type 1, polled_packet_number 5"),

@@ -7,7 +7,6 @@ from collections.abc import Iterable, Iterator
 from google.protobuf.compiler.plugin_pb2 import CodeGeneratorRequest, CodeGeneratorResponse
 from google.protobuf.descriptor_pb2 import DescriptorProto, FileDescriptorProto, MethodDescriptorProto
 
-from . import derive_method_id
 
 # The stubs only name message classes, so they support every edition. These are the encoded fields of a
 # CodeGeneratorResponse, which the installed `protobuf` package may be too old to know.
@@ -39,7 +38,6 @@ class StubGenerator:
     def __init__(self, files: Iterable[FileDescriptorProto]) -> None:
         self._message_locations = {"." + qualify_name(file, name): (get_module_stem(file) + "_pb2", name)
                                    for file in files for name in list_message_names(file.message_type)}
-        self._method_names_by_id: dict[int, str] = {}
 
     def generate_module(self, file: FileDescriptorProto) -> str:
         module_aliases: dict[str, str] = {}
@@ -62,10 +60,6 @@ class StubGenerator:
                          module_aliases: dict[str, str]) -> list[str]:
         if method.client_streaming or method.server_streaming:
             raise GeneratorError(f"{full_name} is a streaming method, which crpc does not support")
-        method_id = derive_method_id(full_name)
-        other_name = self._method_names_by_id.setdefault(method_id, full_name)
-        if other_name != full_name:
-            raise GeneratorError(f"{other_name} and {full_name} have the same id, {method_id}; rename one")
         request_type = self._import_message(method.input_type, module_aliases)
         response_type = self._import_message(method.output_type, module_aliases)
         # Inside a class, Python mangles a name that starts with two underscores.

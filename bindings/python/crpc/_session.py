@@ -26,7 +26,7 @@ class Session(ProcessLocal):
                       metadata: Metadata | None = None, record_timing: bool = False) -> CallResult[bytes]:
         """Submits a call and waits for its result. Other threads run meanwhile.
 
-        `method` is an id, or a full name such as "bank.Shard/Debit", which the server checks too.
+        `method` is a number, or a full name such as "bank.Shard/Debit".
 
         `timeout` is in seconds, and `deadline` is a value of time.monotonic(). The earlier applies; with
         neither, the timeout is 1 s. Ctrl-C cancels the call, which may still have taken effect. With
@@ -92,7 +92,6 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
             if not callable(function) or inspect.iscoroutinefunction(function):
                 raise TypeError(f"{name} must be a function that is not `async`, but is {function!r}")
         self.method_id = _native.derive_method_id(method) if isinstance(method, str) else method
-        self._method = method
         self._native_session = session._native_session
         self._encode_request = encode_request
         self._decode_response = decode_response
@@ -101,19 +100,19 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
                       deadline: float | None = None, priority: Priority = Priority.NORMAL,
                       metadata: Metadata | None = None, record_timing: bool = False) -> CallResult[Response]:
         encoded_request = self._encode_request(request)
-        arguments = self._method, encoded_request, timeout, deadline, priority, metadata, record_timing
+        arguments = self.method_id, encoded_request, timeout, deadline, priority, metadata, record_timing
         return submit_and_wait_blocking(self._native_session, arguments, self._decode_response)
 
     def call(self, request: Request, *, timeout: float | None = None,
              deadline: float | None = None, priority: Priority = Priority.NORMAL,
              metadata: Metadata | None = None, record_timing: bool = False) -> CallCoroutine[Response]:
-        return make_call_coroutine(self._native_session, self._method, self._encode_request(request),
+        return make_call_coroutine(self._native_session, self.method_id, self._encode_request(request),
                                    timeout, deadline, priority, metadata,
                                    record_timing, self._decode_response)
 
     def start_call(self, request: Request, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
                    metadata: Metadata | None = None, record_timing: bool = False) -> Call[Response]:
-        pending = self._native_session.start_call(self._method, self._encode_request(request), timeout,
+        pending = self._native_session.start_call(self.method_id, self._encode_request(request), timeout,
                                                   deadline, priority, metadata, record_timing)
         return Call(pending, self._decode_response)

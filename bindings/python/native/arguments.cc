@@ -76,10 +76,10 @@ std::string convert_path(py::handle value) {
   return take_reference<py::bytes>(path);
 }
 
-MethodSelector convert_method(py::handle value) {
+MethodId convert_method(py::handle value) {
   if (PyUnicode_Check(value.ptr())) {
     const std::string full_name = convert_text(value, "method");
-    if (full_name.find('/') != std::string::npos) return MethodSelector::from_name(full_name);
+    if (full_name.find('/') != std::string::npos) return derive_method_id(full_name);
     throw_type_error(value, "method", "an integer or a name such as 'package.Service/Method'");
   }
   return static_cast<MethodId>(convert_integer(value, "method", std::numeric_limits<MethodId>::max()));

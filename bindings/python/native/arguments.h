@@ -49,7 +49,7 @@ std::string convert_text(py::handle value, std::string_view name);
 /// Converts a str, bytes or os.PathLike.
 std::string convert_path(py::handle value);
 /// Converts a method id, or a full name such as "bank.Shard/Debit".
-MethodSelector convert_method(py::handle value);
+MethodId convert_method(py::handle value);
 /// Converts a mapping from str to str or bytes.
 Metadata convert_metadata(py::handle mapping);
 

@@ -136,8 +136,7 @@ void ClientHandle::close() {
   is_destroyed_.wait(false);
 }
 
-ResultHandle::ResultHandle(SessionHandle session, MethodSelector method, ByteView request,
-                           CallOptions options)
+ResultHandle::ResultHandle(SessionHandle session, MethodId method, ByteView request, CallOptions options)
     : session_(std::move(session)) {
   session_.client->check_process();
   options.on_resolution = [state = state_](const CallResult& result) {

@@ -57,7 +57,7 @@ struct SessionHandle {
 class ResultHandle {
  public:
   /// Submits the call.
-  ResultHandle(SessionHandle session, MethodSelector method, ByteView request, CallOptions options);
+  ResultHandle(SessionHandle session, MethodId method, ByteView request, CallOptions options);
 
   void cancel_call() const;
   ResultHandle get_resolution() const;

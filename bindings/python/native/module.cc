@@ -125,7 +125,7 @@ void define_client(py::module_& module) {
 ResultHandle start_call(const SessionHandle& session, py::handle method, py::handle request,
                         py::handle timeout, py::handle deadline, py::handle priority, py::handle metadata,
                         py::handle record_timing) {
-  const MethodSelector selector = convert_method(method);
+  const MethodId selector = convert_method(method);
   CallOptions options{.record_timing = convert_boolean(record_timing, "record_timing")};
   set_duration_option(options.timeout, timeout, "timeout");
   if (!deadline.is_none()) options.deadline = convert_deadline(deadline);

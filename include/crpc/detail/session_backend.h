@@ -23,7 +23,7 @@ enum class StreamRole : std::uint8_t {
 
 /// A call as it is passed to a backend. Its pointers are borrowed until the backend returns.
 struct Submission {
-  MethodSelector method;
+  MethodId method = 0;
   ByteView request;
   const Buffer* storage = nullptr;  ///< If set, holds exactly `request`.
   CallId id = 0;                    ///< Zero lets the backend assign the id.

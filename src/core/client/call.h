@@ -69,27 +69,34 @@ struct Call {
         submit_time(call.submit_time),
         deadline(compute_deadline(call.options, call.submit_time)),
         request(call.submission.request.data()),
-        request_bytes(static_cast<std::uint32_t>(call.submission.request.size())),
-        method_fingerprint(call.submission.method.fingerprint),
-        metadata_bytes(static_cast<std::uint16_t>(call.options.metadata.get_bytes().size())),
         method(call.submission.method),
-        parameter_flags((call.options.record_timing ? CallParameters::kTimingFlag : 0) |
-                        (metadata_bytes > 0 ? CallParameters::kMetadataFlag : 0) |
-                        (call.options.on_resolution ? 0 : CallParameters::kDiscardFlag)),
+        request_bytes(static_cast<std::uint32_t>(call.submission.request.size())),
+        parameter_flags(make_parameter_flags(call.options)),
         priority(call.options.priority),
         is_oldest_stream_chunk(call.submission.stream_role == StreamRole::kOldestChunk),
         extras(call_extras),
         callback(std::move(call.callback)) {}
 
+  static std::uint16_t make_parameter_flags(const CallOptions& options) {
+    const std::size_t metadata_bytes = options.metadata.get_bytes().size();
+    return static_cast<std::uint16_t>(
+        (options.record_timing ? CallParameters::kTimingFlag : 0) |
+        (metadata_bytes > 0 ? CallParameters::kMetadataFlag | (metadata_bytes << 1) : 0) |
+        (options.on_resolution ? 0 : CallParameters::kDiscardFlag));
+  }
+
+  std::uint16_t get_metadata_bytes() const { return parameter_flags % CallParameters::kMetadataFlag >> 1; }
   ByteView get_request() const { return {request, request_bytes}; }
   /// Returns the request bytes that also count against the calls to other servers.
   std::size_t get_queued_bytes() const { return is_oldest_stream_chunk || is_returned ? 0 : request_bytes; }
   /// Returns the size of the call's RequestEntry.
   std::size_t get_entry_bytes() const {
-    return sizeof(RequestEntry) + RequestEntry::count_payload_bytes(request_bytes, metadata_bytes);
+    if ((parameter_flags & CallParameters::kMetadataFlag) == 0) [[likely]]
+      return sizeof(RequestEntry) + request_bytes;
+    return sizeof(RequestEntry) + RequestEntry::count_payload_bytes(request_bytes, get_metadata_bytes());
   }
-  CallParameters make_parameters(TimePoint now) const {
-    return {method, CallParameters::encode_budget(deadline - now, parameter_flags)};
+  CallParameters make_parameters(std::uint16_t method_code, TimePoint now) const {
+    return {method_code, CallParameters::encode_budget(deadline - now, parameter_flags)};
   }
   std::uint64_t get_timeout_us() const {
     return static_cast<std::uint64_t>((deadline - submit_time) / std::chrono::microseconds(1));
@@ -116,10 +123,9 @@ struct Call {
   TimePoint deadline;
   /// In a block, the RequestEntry precedes these bytes and the metadata follows them.
   const std::byte* request = nullptr;
-  std::uint32_t request_bytes = 0;
-  std::uint32_t method_fingerprint = 0;
-  std::uint16_t metadata_bytes = 0;
   MethodId method = 0;
+  std::uint32_t request_bytes = 0;
+  /// The flags of CallParameters::budget, with the size of the metadata in the bits between them.
   std::uint16_t parameter_flags = 0;
   CallState state = CallState::kQueued;
   Priority priority : 2 = Priority::kNormal;

@@ -13,7 +13,7 @@ constexpr std::size_t kWindowHeadroom = 4;
 constexpr int kPollGapTimeoutDivisor = 8;
 
 ByteView get_block_metadata(const Call& call) {
-  return {call.request + call.request_bytes, call.metadata_bytes};
+  return {call.request + call.request_bytes, call.get_metadata_bytes()};
 }
 
 }  // namespace
@@ -22,7 +22,7 @@ ByteView get_block_metadata(const Call& call) {
 
 void CallExchange::admit_queued_call(DetachedCall& call) {
   queues_.dequeue_call(call);
-  if (is_small_call(call.method, call.request_bytes, call.metadata_bytes)) {
+  if (is_small_call(call.method, call.request_bytes, call.get_metadata_bytes())) {
     Call& moved_call = calls_.window.append_call([&] { return std::move(static_cast<Call&>(call)); });
     acquire_slot(moved_call);
     requests_.add_request(moved_call, call.message.metadata.get_view());
@@ -684,10 +684,11 @@ std::uint64_t CallExchange::write_requests(PacketBuilder& builder, Range sequenc
       // The datagram size has shrunk. A transmitted call keeps its sequence.
       is_first ? queues_.enqueue_call(remove_unsent_call(call), true)
                : start_push(detach_call(sequence, true));
-    } else if (builder.reserve_bytes(builder.count_fingerprint_bytes(call.method_fingerprint) +
+    } else if (builder.reserve_bytes(method_encoder_.count_prefix_bytes(call.method) +
                                      kFrameBytes<RequestsFrame> + call.get_entry_bytes())) {
-      sequence = requests_.write_run(builder, {sequence, sequences.end},
-                                     {transmission, predictor_.get_answer_bytes(), shedder_});
+      sequence =
+          requests_.write_run(builder, {sequence, sequences.end},
+                              {transmission, predictor_.get_answer_bytes(), shedder_, method_encoder_});
     } else {
       break;
     }

@@ -87,7 +87,7 @@ class CallExchange {
   /// Returns an error if the untransmitted `call` is a transfer that has waited through lasting refusals.
   std::optional<CallError> check_transfer_backlog(const Call& call) const {
     if (call.submit_time >= transfers_.get_backoff().get_cutoff_time(call.request_bytes) ||
-        is_small_call(call.method, call.request_bytes, call.metadata_bytes)) [[likely]]
+        is_small_call(call.method, call.request_bytes, call.get_metadata_bytes())) [[likely]]
       return std::nullopt;
     return kTransfersRefused;
   }
@@ -264,6 +264,7 @@ class CallExchange {
   void handle_frame(const OutcomesFrame& frame, TimePoint now);
   void handle_frame(const DataFrame& frame, TimePoint now);
   void handle_frame(const TimingFrame& frame, TimePoint now);
+  void handle_frame(const MethodAliasFrame& frame, TimePoint /*now*/) { method_encoder_.record_alias(frame); }
   void handle_frame(const MoreOutcomesFrame& /*frame*/, TimePoint /*now*/) { poller_.record_more_outcomes(); }
   // ClientConnection handles these two.
   void handle_frame(const HoldFrame& /*frame*/, TimePoint /*now*/) {}
@@ -303,6 +304,7 @@ class CallExchange {
   CoreContext& context_;
   DelayRecorder delays_;
   ResponseSizePredictor predictor_;
+  MethodEncoder method_encoder_;
   CallTable calls_{queues_.get_slabs()};
   RequestWriter requests_{calls_.window, context_.statistics, delays_};
 
@@ -313,7 +315,7 @@ class CallExchange {
   RingQueue<std::uint64_t> queries_;
   ReleaseQueue releases_;
   CallsByDeadline deadlines_;
-  TransferSet transfers_{context_, channel_, calls_, predictor_};
+  TransferSet transfers_{context_, channel_, calls_, predictor_, method_encoder_};
   OutcomePoller poller_;
   LoadShedder shedder_;
   CallBackoff backoff_;

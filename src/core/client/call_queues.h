@@ -186,7 +186,7 @@ class CallQueues {
   static constexpr std::uint64_t kMaxSlotsForPostponing = 128;
 
   struct CachedMethod {
-    int method = -1;
+    MethodId method = 0;
     MethodStatistics* statistics = nullptr;
   };
 
@@ -244,7 +244,8 @@ class CallQueues {
   std::size_t returned_count_ = 0;
   std::size_t exempt_bytes_ = 0;
   /// A direct-mapped cache of Statistics::client_methods.
-  std::array<CachedMethod, 256> method_cache_;
+  /// An unused entry has a method that belongs to another index.
+  std::array<CachedMethod, 256> method_cache_{CachedMethod{.method = 1}};
   ExpiryLimiter expiry_limiter_;
   std::size_t exemption_share_count_ = 0;
 };

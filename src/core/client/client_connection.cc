@@ -319,7 +319,8 @@ Duration ClientConnection::compute_min_backoff(Duration silence_duration, TimePo
 
 CallError ClientConnection::record_timeout(const Call& call) {
   if (!link_) return handshake_.explain_timeout(call.get_timeout_us());
-  const bool is_small = link_->exchange.is_small_call(call.method, call.request_bytes, call.metadata_bytes);
+  const bool is_small =
+      link_->exchange.is_small_call(call.method, call.request_bytes, call.get_metadata_bytes());
   link_->recovery.record_call_timeout(is_small ? TrafficClass::kSmall : TrafficClass::kBulk,
                                       call.deadline - call.submit_time);
   // The calls that expire while the server is silent say nothing of its capacity.

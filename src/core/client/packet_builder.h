@@ -58,15 +58,6 @@ class PacketBuilder {
     return true;
   }
 
-  /// Returns the size of what write_fingerprint writes.
-  std::size_t count_fingerprint_bytes(std::uint32_t fingerprint) const {
-    return fingerprint != 0 ? kFrameBytes<FingerprintFrame> : 0;
-  }
-  /// Precedes a REQUESTS or PUSH frame. The caller has reserved room for both.
-  void write_fingerprint(std::uint32_t fingerprint) {
-    if (count_fingerprint_bytes(fingerprint) != 0) writer_.append_frame<FingerprintFrame>(fingerprint);
-  }
-
   void record_call_timeout(Duration timeout) const { recovery_.record_call_timeout(traffic_class_, timeout); }
   /// Records frames of the current packet whose effect must be checked when it is acked or declared lost.
   void record_item(SentItem::Kind kind, std::uint64_t sequence, Range range) {

@@ -9,7 +9,7 @@ std::uint64_t RequestWriter::find_oldest_unsent() const {
 }
 
 std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, const RunOptions& options) {
-  const auto& [transmission, answer_bytes, shedder] = options;
+  const auto& [transmission, answer_bytes, shedder, methods] = options;
   const bool is_first = transmission == Transmission::kFirst;
   const CallState state = is_first ? CallState::kUnsent : CallState::kRequested;
   const TimePoint now = builder.get_time();
@@ -17,8 +17,8 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
   if (sequences.size() * answer_bytes > builder.get_free_answer_bytes())
     sequences.end = sequences.begin + (builder.get_free_answer_bytes() - 1) / answer_bytes + 1;
   BatchWriter& writer = builder.get_writer();
-  const std::uint32_t fingerprint = window_[sequences.begin].method_fingerprint;
-  builder.write_fingerprint(fingerprint);
+  MethodId method = window_[sequences.begin].method;
+  std::uint16_t method_code = methods.write_prefix(writer, method);
   auto& frame = writer.append_frame<RequestsFrame>(sequences.begin);
   const std::size_t max_bytes = writer.get_free_bytes();
   std::byte* const output = writer.get_cursor();
@@ -32,9 +32,14 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
   for (; sequence < sequences.end; ++sequence) {
     Call& call = window_[sequence];
     const std::size_t entry_bytes = call.get_entry_bytes();
-    if (call.state != state || call.method_fingerprint != fingerprint ||
-        run_bytes + entry_bytes > max_bytes || (is_first && shedder.is_too_late(call, smoothed_rtt, now)))
+    if (call.state != state || run_bytes + entry_bytes > max_bytes ||
+        (is_first && shedder.is_too_late(call, smoothed_rtt, now)))
       break;
+    if (call.method != method) {
+      method = call.method;
+      method_code = methods.get_code(method);
+      if (method_code == kLongMethodCode) break;
+    }
     std::byte* const entry = const_cast<std::byte*>(call.request) - sizeof(RequestEntry);
     if (entry != uncopied.data() + uncopied.size()) {
       copy_entries();
@@ -47,7 +52,7 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
       call.record_transmission(builder.get_paced_time(), now);
     call.state = CallState::kRequested;
     call.is_transmitted = true;
-    reinterpret_cast<RequestEntry*>(entry)->parameters = call.make_parameters(now);
+    reinterpret_cast<RequestEntry*>(entry)->parameters = call.make_parameters(method_code, now);
   }
   copy_entries();
   writer.append_bytes(run_bytes);

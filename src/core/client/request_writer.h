@@ -3,6 +3,7 @@
 #include "core/client/call_window.h"
 #include "core/client/delay_recorder.h"
 #include "core/client/load_shedder.h"
+#include "core/client/method_encoder.h"
 #include "core/client/packet_builder.h"
 #include "core/client/peer.h"
 
@@ -63,9 +64,10 @@ class RequestWriter {
     std::size_t answer_bytes;
     /// A first transmission ends before a call that is_too_late.
     const LoadShedder& shedder;
+    const MethodEncoder& methods;
   };
-  /// Writes one run that starts with the first of `sequences`, for which the datagram has room. Its calls
-  /// have one method fingerprint. Returns its end.
+  /// Writes one run that starts with the first of `sequences`, for which the datagram has room. It ends
+  /// before a call that needs another MethodFrame. Returns its end.
   std::uint64_t write_run(PacketBuilder& builder, Range sequences, const RunOptions& options);
 
  private:

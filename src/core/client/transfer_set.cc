@@ -18,10 +18,10 @@ constexpr int kResolutionRank = 2 * static_cast<int>(Priority::kLow) - 2;
 constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
 
 /// Makes room for a PUSH with the start of `byte_count` bytes.
-[[gnu::always_inline]] inline bool reserve_push(PacketBuilder& builder, const Call& call,
-                                                std::size_t byte_count) {
-  return builder.reserve_bytes(builder.count_fingerprint_bytes(call.method_fingerprint) +
-                               kFrameBytes<PushFrame> + std::min(byte_count, kMinFragmentBytes));
+[[gnu::always_inline]] inline bool reserve_push(PacketBuilder& builder, const MethodEncoder& methods,
+                                                const Call& call, std::size_t byte_count) {
+  return builder.reserve_bytes(methods.count_prefix_bytes(call.method) + kFrameBytes<PushFrame> +
+                               std::min(byte_count, kMinFragmentBytes));
 }
 
 bool is_unsent(const Call& call) { return !call.is_transmitted; }
@@ -341,7 +341,7 @@ bool TransferSet::write_ranges(PacketBuilder& builder, DetachedCall& call, std::
     if (call.state == CallState::kPushing) {
       if (byte_count == call.transfer->scheduler.get_unsent_bytes())
         builder.reserve_pull_bytes(std::min(pull_budget, predictor_.predict_transfer_bytes(call.method)));
-      if (!reserve_push(builder, call, byte_count)) return false;
+      if (!reserve_push(builder, method_encoder_, call, byte_count)) return false;
       write_push(builder, call, byte_count, pull_budget);
       continue;
     }
@@ -395,10 +395,11 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
   Transfer& transfer = *call.transfer;
   const bool is_new_range = transfer.scheduler.get_lost_bytes() == 0;
   const std::size_t message_bytes = call.message.size();
-  const CallParameters parameters = call.make_parameters(builder.get_time());
+  const CallParameters parameters =
+      call.make_parameters(method_encoder_.get_code(call.method), builder.get_time());
   Range range;
   do {
-    builder.write_fingerprint(call.method_fingerprint);
+    method_encoder_.write_prefix(writer, call.method);
     range =
         transfer.scheduler.take_range(std::min(max_bytes, writer.get_free_bytes() - kFrameBytes<PushFrame>));
     max_bytes -= range.size();
@@ -408,7 +409,7 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
 
     auto& frame =
         writer.append_frame<PushFrame>(call.sequence, call.session->index, parameters, call.request_bytes,
-                                       call.metadata_bytes, 0U, range.begin, 0U);
+                                       call.get_metadata_bytes(), 0U, range.begin, 0U);
     if (range.end >= message_bytes) {
       range.end = message_bytes;
       if (is_new_range) frame.allowance_bytes = grant_allowance(builder, call, pull_budget);
@@ -417,7 +418,8 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
     call.message.visit_pieces(range, [&](ByteView piece) {
       std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
     });
-  } while (max_bytes > 0 && !transfer.awaits_admission && reserve_push(builder, call, max_bytes));
+  } while (max_bytes > 0 && !transfer.awaits_admission &&
+           reserve_push(builder, method_encoder_, call, max_bytes));
   writer.set_prefetch_range(call.message.get_body_from(range.end));
 }
 

@@ -5,6 +5,7 @@
 
 #include "core/admission/transfer_backoff.h"
 #include "core/client/call_table.h"
+#include "core/client/method_encoder.h"
 #include "core/client/packet_builder.h"
 #include "core/client/peer.h"
 #include "core/client/response_size_predictor.h"
@@ -17,10 +18,14 @@ namespace crpc::detail {
 /// ranges, credits and memory. CallExchange sets their CallState.
 class TransferSet {
  public:
-  /// All four outlive the set.
+  /// The arguments outlive the set.
   TransferSet(CoreContext& context, const Channel& channel, CallTable& calls,
-              const ResponseSizePredictor& predictor)
-      : context_(context), channel_(channel), calls_(calls), predictor_(predictor) {}
+              const ResponseSizePredictor& predictor, const MethodEncoder& method_encoder)
+      : context_(context),
+        channel_(channel),
+        calls_(calls),
+        predictor_(predictor),
+        method_encoder_(method_encoder) {}
 
   /// `call` has entered kPushing.
   void start_push(DetachedCall& call);
@@ -131,6 +136,7 @@ class TransferSet {
   const Channel& channel_;
   CallTable& calls_;
   const ResponseSizePredictor& predictor_;
+  const MethodEncoder& method_encoder_;
   ResponseMemoryShare response_memory_{context_.response_memory};
 };
 

@@ -29,7 +29,13 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
   Hello& hello = received.hello;
   const KeyId key_id = hello.header.key_id;
   const bool is_authentic = context_.key_ring.has_key(key_id);
-  if (is_authentic && context_.open_control<Hello>(datagram) == nullptr) return;
+  if (is_authentic && context_.open_control<Hello>(datagram) == nullptr) {
+    // An insecure endpoint has only a checksum.
+    if (key_id != kInsecureKeyId)
+      context_.security.report_handshake(batch.source, key_id,
+                                         "the handshake names a key of the server, but is forged or corrupt");
+    return;
+  }
   if (!is_authentic) ++statistics.datagrams_unauthenticated;
   if (hello.min_version > kProtocolVersion || hello.max_version < kProtocolVersion) {
     return is_authentic ? send_notice(received, NoticeReason::kVersionMismatch, kProtocolVersion, false)
@@ -44,7 +50,12 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
   }
   const auto common_key =
       std::ranges::find_if(parameters->key_ids, [&](KeyId id) { return context_.key_ring.has_key(id); });
-  if (common_key == parameters->key_ids.end()) return send_key_rejection(received);
+  if (common_key == parameters->key_ids.end()) {
+    context_.security.report_handshake(
+        batch.source, key_id,
+        key_id == kInsecureKeyId ? "the client is insecure" : "the server has none of the client's keys");
+    return send_key_rejection(received);
+  }
 
   // Anyone can send a HELLO under an unknown key, so its answer confirms the service name but does not reveal
   // it.
@@ -118,8 +129,7 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
   const bool is_known = attempt != attempts_.end();
   const ServerConnection* const connection =
       is_known ? connections_.find_connection(attempt->second.connection_id) : nullptr;
-  if (is_known &&
-      (attempt->second.connection_id == 0 || (connection != nullptr && connection->is_confirmed)))
+  if (is_known && (attempt->second.connection_id == 0 || (connection != nullptr && connection->is_confirmed)))
     return;
   if (!check_capacity(received, now)) return;
   if (connection != nullptr) return send_welcome(received, *connection, attempt->second.answer);

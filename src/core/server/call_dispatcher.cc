@@ -37,15 +37,12 @@ inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t call_c
   context_.thread->slow_handlers.end_run(*context_.clock, admission_.get_time());
 }
 
-inline RegisteredMethod* CallDispatcher::find_target(MethodId method) {
-  RegisteredMethod* target = methods_.find_entry(method);
-  if (fingerprint_ == 0 || target == nullptr) return target;
-  const std::uint32_t registered_fingerprint = context_.thread->find_method(method)->fingerprint;
-  return registered_fingerprint == 0 || registered_fingerprint == fingerprint_ ? target : nullptr;
-}
-
 void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
-  if (const RegisteredMethod* target = find_target(method))
+  if (reason == RefusalReason::kKeyRetired) {
+    context_.security.report_call(SecurityEventKind::kWrongKey, call_, method,
+                                  as_bytes("the server has dropped the key of the connection"));
+  }
+  if (const RegisteredMethod* target = methods_.find_entry(method))
     target->statistics->count_calls(get_refusal_status(reason));
 }
 
@@ -71,11 +68,8 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
   pull_budget_bytes_ = kMaxPulledBytesPerPacket;
   is_closed_ = has_dropped_frame_ = false;
   call_.set_connection(get_connection());
-  fingerprint_ = 0;
-  decode_client_frames(frames, [this]<class Frame>(const Frame& frame) {
-    this->handle_frame(frame);
-    if constexpr (Frame::kType != FrameType::kFingerprint) fingerprint_ = 0;
-  });
+  method_decoder_.begin_datagram();
+  decode_client_frames(frames, [this](const auto& frame) { this->handle_frame(frame); });
   return !is_closed_;
 }
 
@@ -91,25 +85,23 @@ inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {
          call_.has_deferred(method) && !is_control_method(method);
 }
 
-inline RefusalReason CallDispatcher::check_admission(const CallParameters& parameters,
+inline RefusalReason CallDispatcher::check_admission(MethodId method, RegisteredMethod* target,
+                                                     const CallParameters& parameters,
                                                      std::size_t request_bytes) {
   if (request_bytes > get_connection().channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
-  if (connections_.is_draining() && !is_inspection_method(parameters.method) &&
-      !is_control_method(parameters.method))
+  if (connections_.is_draining() && !is_inspection_method(method) && !is_control_method(method))
     return RefusalReason::kDraining;
   if (!get_connection().has_valid_key) return RefusalReason::kKeyRetired;
-  RegisteredMethod* target = find_target(parameters.method);
   if (target == nullptr) return RefusalReason::kUnknownMethod;
-  if (is_at_deferral_limit(parameters.method)) return RefusalReason::kDeferredCallLimit;
-  if (count_affordable_calls(parameters.method) == 0) return RefusalReason::kMemoryLimit;
-  const bool is_sheddable = !is_control_method(parameters.method);
+  if (is_at_deferral_limit(method)) return RefusalReason::kDeferredCallLimit;
+  if (count_affordable_calls(method) == 0) return RefusalReason::kMemoryLimit;
+  const bool is_sheddable = !is_control_method(method);
   const RefusalReason reason = is_sheddable ? admission_.check_call(get_connection(), *target, request_bytes,
                                                                     parameters.get_remaining_time())
                                             : RefusalReason::kNone;
   const std::size_t response_bytes = target->estimate_response_bytes();
   if (reason != RefusalReason::kNone || response_bytes == 0 ||
-      memory_.can_use_reserve(parameters.method, response_bytes,
-                              get_connection().side_table.get_charged_bytes()))
+      memory_.can_use_reserve(method, response_bytes, get_connection().side_table.get_charged_bytes()))
     return reason;
   if (is_sheddable) return admission_.check_pull(get_connection(), *target, request_bytes);
   return admission_.has_response_memory(get_connection(), *target) ? RefusalReason::kNone
@@ -117,7 +109,7 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
 }
 
 bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
-  return call_.continue_after_deferral() && !is_at_deferral_limit(parameters.method) &&
+  return call_.continue_after_deferral() && !is_at_deferral_limit(get_method(parameters)) &&
          (target.estimate_response_bytes() == 0 ||
           admission_.has_response_memory(get_connection(), target)) &&
          target.admit_deferred_call(parameters.get_remaining_time(), admission_.get_time());
@@ -152,26 +144,31 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
     if (states.empty() || states.front() != SequenceState::kUnseen) {
       ++statistics_.duplicate_requests;
       replies_.repeat_answer(sequence);
-    } else if (const RefusalReason reason = check_admission(request.parameters, request.get_request().size());
-               reason != RefusalReason::kNone) {
-      count_refusal(request.parameters.method, reason);
-      refuse_call(sequence, states.front(), reason);
-    } else {
-      execute_requests(
-          requests, states.first(std::min(states.size(), count_affordable_calls(request.parameters.method))));
+      requests.skip_entry();
       continue;
     }
-    requests.skip_entry();
+    const MethodId method = get_method(request.parameters);
+    RegisteredMethod* const target = methods_.find_entry(method);
+    const RefusalReason reason =
+        check_admission(method, target, request.parameters, request.get_request().size());
+    if (reason == RefusalReason::kNone) {
+      execute_requests(method, *target, requests,
+                       states.first(std::min(states.size(), count_affordable_calls(method))));
+    } else {
+      count_refusal(method, reason);
+      refuse_call(sequence, states.front(), reason);
+      requests.skip_entry();
+    }
   }
 }
 
-[[gnu::always_inline]] inline void CallDispatcher::execute_requests(RunReader<RequestEntry>& requests,
+[[gnu::always_inline]] inline void CallDispatcher::execute_requests(MethodId method, RegisteredMethod& target,
+                                                                    RunReader<RequestEntry>& requests,
                                                                     std::span<SequenceState> states) {
   const RequestEntry& first = requests.get_entry();
-  RegisteredMethod& target = *methods_.find_entry(first.parameters.method);
   const TimePoint sample_time = begin_run(target);
   const auto parameters = std::bit_cast<std::uint32_t>(first.parameters);
-  call_.set_parameters(first.parameters, admission_.get_arrival_time(), first.get_metadata());
+  call_.set_parameters(method, first.parameters, admission_.get_arrival_time(), first.get_metadata());
   // The window has no room for the timing of a call.
   if (first.parameters.is_timed())
     call_.set_entry(get_connection().side_table.create_entry(requests.get_sequence(), memory_), nullptr);
@@ -199,10 +196,11 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
 
 SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame& frame) {
   replies_.end_run();
-  RefusalReason reason = check_admission(frame.parameters, frame.request_bytes);
+  const MethodId method = get_method(frame.parameters);
+  RefusalReason reason =
+      check_admission(method, methods_.find_entry(method), frame.parameters, frame.request_bytes);
   const std::size_t message_bytes = std::size_t{frame.request_bytes} + frame.metadata_bytes;
-  if (reason == RefusalReason::kNone)
-    reason = admission_.check_push(get_connection(), frame.parameters.method, message_bytes);
+  if (reason == RefusalReason::kNone) reason = admission_.check_push(get_connection(), method, message_bytes);
   std::unique_ptr<Reassembly> request;
   try {
     if (reason == RefusalReason::kNone)
@@ -211,7 +209,7 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
     reason = RefusalReason::kAllocationFailed;
   }
   if (reason != RefusalReason::kNone) {
-    count_refusal(frame.parameters.method, reason);
+    count_refusal(method, reason);
     refuse_call(frame.sequence, state, reason);
     return nullptr;
   }
@@ -247,7 +245,7 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
     return;
   }
   if (!admission_.record_range(get_connection(), *entry, std::size_t{frame.offset} + frame.payload_bytes)) {
-    count_refusal(frame.parameters.method, RefusalReason::kTransferBacklog);
+    count_refusal(get_method(frame.parameters), RefusalReason::kTransferBacklog);
     return refuse_transfer(*entry, RefusalReason::kTransferBacklog);
   }
   if (entry->request->is_complete()) {
@@ -262,17 +260,18 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
 // The call was admitted with its first fragment, so a drain does not refuse it now. A dropped key does,
 // because the client chooses when the last fragment arrives.
 void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& parameters) {
-  RegisteredMethod* target = find_target(parameters.method);
+  const MethodId method = get_method(parameters);
+  RegisteredMethod* target = methods_.find_entry(method);
   if (target == nullptr) return refuse_transfer(entry, RefusalReason::kUnknownMethod);
   if (!get_connection().has_valid_key) {
-    count_refusal(parameters.method, RefusalReason::kKeyRetired);
+    count_refusal(method, RefusalReason::kKeyRetired);
     return refuse_transfer(entry, RefusalReason::kKeyRetired);
   }
   const bool is_expired = admission_.is_call_late(*target, parameters.get_remaining_time());
-  if (is_expired || is_at_deferral_limit(parameters.method)) {
+  if (is_expired || is_at_deferral_limit(method)) {
     const RefusalReason reason =
         is_expired ? RefusalReason::kDeadlineExpired : RefusalReason::kDeferredCallLimit;
-    count_refusal(parameters.method, reason);
+    count_refusal(method, reason);
     return refuse_transfer(entry, reason);
   }
   const Message message = entry.request->get_message();
@@ -280,11 +279,11 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   // Other messages may have filled the memory while the request arrived.
   if (const std::size_t response_bytes = target->estimate_response_bytes();
       response_bytes > 0 && !memory_.has_room_for_response(response_bytes)) {
-    count_refusal(parameters.method, RefusalReason::kResponseMemoryLimit);
+    count_refusal(method, RefusalReason::kResponseMemoryLimit);
     return refuse_transfer(entry, RefusalReason::kResponseMemoryLimit);
   }
   const TimePoint sample_time = begin_run(*target);
-  call_.set_parameters(parameters, admission_.get_arrival_time(), message.metadata.get_view());
+  call_.set_parameters(method, parameters, admission_.get_arrival_time(), message.metadata.get_view());
   call_.set_entry(entry, &message.body);
   ++statistics_.handlers_run;
   end_run(*target, 1, call_.run_handler(*target->handler, entry.sequence, message.body.get_view()) ? 1 : 0,
@@ -296,6 +295,13 @@ std::uint32_t CallDispatcher::take_pull_budget(std::uint32_t byte_count) {
   byte_count = std::min(byte_count, pull_budget_bytes_);
   pull_budget_bytes_ -= byte_count;
   return byte_count;
+}
+
+void CallDispatcher::handle_frame(const MethodFrame& frame) {
+  method_decoder_.set_long_method(frame.method);
+  if (context_.thread->find_method(frame.method) == nullptr) return;
+  const std::uint16_t alias = method_decoder_.assign_alias(frame.method);
+  if (alias != kLongMethodCode) replies_.write_method_alias(frame.method, alias);
 }
 
 void CallDispatcher::handle_frame(const PullFrame& frame) {
@@ -361,6 +367,8 @@ void CallDispatcher::send_deferred_replies(TimePoint now) {
     memory_.refund_message(call->memory.request_bytes);
     const Reply* reply = call->get_reply();
     Status status = reply != nullptr ? reply->status : Status::kHandlerAborted;
+    if (status == Status::kPermissionDenied) [[unlikely]]
+      context_.security.report_call(SecurityEventKind::kCallDenied, *call, call->method, reply->payload);
     // Only the end of its connection frees the entry of a running call.
     if (ServerConnection* connection = connections_.find_connection(call->connection_id)) {
       CRPC_ASSERT(call->entry->running_call == call);

@@ -5,6 +5,7 @@
 
 #include "core/server/admission_controller.h"
 #include "core/server/held_call_queue.h"
+#include "core/server/method_decoder.h"
 #include "wire/frame_decoder.h"
 
 namespace crpc::detail {
@@ -41,6 +42,9 @@ class CallDispatcher {
   /// Frees the discardable large messages that a silent client has left beyond their deadlines.
   void expire_transfers(TimePoint now);
   void share_deferring_methods(DeferringMethods& methods) { call_.share_deferring_methods(methods); }
+  MethodId get_method(const CallParameters& parameters) const {
+    return method_decoder_.get_method(parameters.method_code);
+  }
   /// Makes the next call pass the full admission check, even within the current datagram.
   void revoke_admission() { admitted_end_ = nullptr; }
 
@@ -57,22 +61,22 @@ class CallDispatcher {
   void handle_frame(const PathResponseFrame& frame);
   /// ServerEngine has handled it.
   void handle_frame(const KeyOfferFrame& /*frame*/) {}
-  void handle_frame(const FingerprintFrame& frame) { fingerprint_ = frame.fingerprint; }
+  void handle_frame(const MethodFrame& frame);
 
   ServerConnection& get_connection() const { return *replies_.get_connection(); }
   /// As SequenceWindow::find_states, after the window has grown to a `sequence` that the client may use.
   std::span<SequenceState> cover_sequence(std::uint64_t sequence);
-  /// Returns null unless the running thread has `method`, under the name that the current frame calls.
-  RegisteredMethod* find_target(MethodId method);
   /// False for a method that has always answered inline.
   bool is_at_deferral_limit(MethodId method) const;
-  /// Returns why a new call is refused, or kNone.
-  RefusalReason check_admission(const CallParameters& parameters, std::size_t request_bytes);
+  /// Returns why a new call is refused, or kNone. `target` is the entry of `method`, or null.
+  RefusalReason check_admission(MethodId method, RegisteredMethod* target, const CallParameters& parameters,
+                                std::size_t request_bytes);
   /// Returns how many more calls of `method` fit the server's memory, whatever their handlers do.
   std::size_t count_affordable_calls(MethodId method) const;
   /// Runs the next request, which is admitted, and the unseen ones with equal parameters that follow it, at
   /// most one for each of `states`.
-  void execute_requests(RunReader<RequestEntry>& requests, std::span<SequenceState> states);
+  void execute_requests(MethodId method, RegisteredMethod& target, RunReader<RequestEntry>& requests,
+                        std::span<SequenceState> states);
   /// Returns whether the latest call was deferred, and the admission also holds for another one.
   bool admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters);
   /// Refuses the call of `frame`, or returns the entry that reassembles it.
@@ -106,14 +110,13 @@ class CallDispatcher {
 
   // Of the datagram being handled.
   std::uint32_t pull_budget_bytes_ = 0;
-  /// Of the calls in the current frame, or zero.
-  std::uint32_t fingerprint_ = 0;
   bool is_closed_ = false;
   bool has_dropped_frame_ = false;
   /// The end of the states that execute_requests may use.
   SequenceState* admitted_end_ = nullptr;
 
   MethodSet methods_{context_.thread, mailbox_->get_account().get_estimates()};
+  MethodDecoder method_decoder_;
   HeldCallQueue held_calls_;
 };
 

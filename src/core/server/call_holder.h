@@ -25,7 +25,9 @@ struct ServerCallId {
 /// Reserved methods from here on keep a replicated service alive. Neither an overload, the limit of deferred
 /// calls nor a drain refuses their calls, and they may use the memory that is kept for inspection.
 inline constexpr MethodId kFirstControlMethod = 0xFF10;
-constexpr bool is_control_method(MethodId method) { return method >= kFirstControlMethod; }
+constexpr bool is_control_method(MethodId method) {
+  return method >= kFirstControlMethod && method <= kLastMethodNumber;
+}
 
 /// Identifies a held call among those of one socket.
 using HeldCallId = std::uint64_t;

@@ -13,6 +13,8 @@ void InlineCall::send_reply(const Reply& reply) {
     replies_.write_new_answer(sequence_, AnswerKind::kResponse, reply.payload);
   } else {
     progress_ = Progress::kAnswered;
+    if (reply.status == Status::kPermissionDenied)
+      context_.security.report_call(SecurityEventKind::kCallDenied, *this, method, reply.payload);
     const Status status = outcomes_.record_reply(sequence_, entry_, reply, start_time_, get_lifetime());
     target_->statistics->count_calls(status);
     if (reply.status == Status::kOk) target_->response_estimate->record_response(reply.payload.size());

@@ -26,8 +26,9 @@ class InlineCall final : public CallContext {
     small_message_limit_ = connection.channel.get_small_message_limit();
   }
   /// Applies to the following calls.
-  void set_parameters(const CallParameters& parameters, TimePoint arrival_time, ByteView call_metadata) {
-    method = parameters.method;
+  void set_parameters(MethodId call_method, const CallParameters& parameters, TimePoint arrival_time,
+                      ByteView call_metadata) {
+    method = call_method;
     deadline = arrival_time + parameters.get_remaining_time();
     metadata = call_metadata;
     request_storage = nullptr;
@@ -39,7 +40,7 @@ class InlineCall final : public CallContext {
   }
   /// As set_parameters, for the answer to a held call.
   void set_held_call(MethodId call_method, const CallLifetime& lifetime) {
-    set_parameters({.method = call_method, .budget = 0}, lifetime.arrival_time, {});
+    set_parameters(call_method, {}, lifetime.arrival_time, {});
     deadline = lifetime.deadline;
     has_discard_flag_ = lifetime.is_response_discardable;
   }

@@ -36,7 +36,7 @@ class MethodSet {
 
  private:
   [[gnu::noinline]] RegisteredMethod& add_entry(MethodId method) {
-    RegisteredMethod& entry = methods_.set_entry(method, {});
+    RegisteredMethod& entry = methods_.add_entry(method, {});
     entry.response_estimate = &estimates_.find_or_add_estimate(method);
     return entry;
   }

@@ -44,10 +44,13 @@ class PacketStage {
   }
 
   /// Runs the prefetch callback and empties the stage. The result is valid until get_free_buffer is written.
-  std::span<const Packet> take_packets() {
+  /// `get_method` returns the method of a request's CallParameters.
+  template <class GetMethod>
+  std::span<const Packet> take_packets(GetMethod get_method) {
     for (const RequestEntry* entry : requests_) {
+      if (entry->parameters.method_code == kLongMethodCode) continue;
       const ForkGuard fork_guard;
-      prefetch_callback_(entry->parameters.method, entry->get_request());
+      prefetch_callback_(get_method(entry->parameters), entry->get_request());
     }
     requests_.clear();
     return {packets_.data(), std::exchange(packet_count_, 0)};

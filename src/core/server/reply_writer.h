@@ -79,6 +79,11 @@ class ReplyWriter {
   /// Answers a POLL.
   void repeat_outcomes(std::uint64_t max_packet_number);
 
+  void write_method_alias(MethodId method, std::uint16_t alias) {
+    reserve_bytes(kFrameBytes<MethodAliasFrame>);
+    writer_.append_frame<MethodAliasFrame>(method, alias);
+  }
+
   /// Answers `probe` with a batch of its own, after what the open reply has so far.
   void send_mtu_reply(const MtuProbeFrame& probe);
   /// Sends `token` on the path of `batch`. No reply is open.

@@ -123,7 +123,10 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Du
 }
 
 void ServerEngine::handle_staged_packets(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
-  for (const PacketStage::Packet& packet : context_.thread->stage.take_packets())
+  const auto get_method = [this](const CallParameters& parameters) {
+    return dispatcher_.get_method(parameters);
+  };
+  for (const PacketStage::Packet& packet : context_.thread->stage.take_packets(get_method))
     handle_packet(packet, batch.arrival_time, queue_delay, now);
 }
 
@@ -260,6 +263,7 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   // A check visits every connection, so it would delay the remaining notices of a round.
   if (receive_horizon >= drain_monitor_.get_check_time() && drain_notice_ids_.empty())
     drain_monitor_.check_connections(connections_, receive_horizon);
+  if (receive_horizon >= context_.security.get_flush_time()) context_.security.flush_events();
   if (receive_horizon >= notice_time_) send_drain_notices();
   memory_.return_lease();
   const bool has_hellos = handshakes_.run_key_exchanges(receive_horizon);
@@ -270,8 +274,9 @@ TimePoint ServerEngine::get_next_deadline() const {
   return mailbox_->has_calls() || has_forwarded_datagrams() || admission_.has_postponed_batches() ||
                  handshakes_.has_queued_hellos()
              ? TimePoint{}
-             : std::min({notice_time_, drain_monitor_.get_check_time(), replies_.get_release_time(),
-                         connections_.get_next_expiry_time(), admission_.get_transfer_expiry_time(),
+             : std::min({notice_time_, context_.security.get_flush_time(), drain_monitor_.get_check_time(),
+                         replies_.get_release_time(), connections_.get_next_expiry_time(),
+                         admission_.get_transfer_expiry_time(),
                          dispatcher_.get_held_calls().get_next_deadline()});
 }
 
@@ -331,7 +336,7 @@ void ServerEngine::list_connections(std::vector<ConnectionInfo>& output) {
       bottleneck = Bottleneck::kHandler;
     }
     output.push_back({.peer = connection.channel.address,
-                      .key_id = connection.key->id,
+                      .key_id = static_cast<KeyId>(connection.key->id),
                       .key_name = connection.key->name,
                       .bottleneck = bottleneck,
                       .server_incarnation = connections_.get_incarnation(),

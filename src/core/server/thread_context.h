@@ -12,15 +12,14 @@ namespace crpc::detail {
 class ThreadContext {
  public:
   struct Method {
-    explicit operator bool() const { return statistics != nullptr; }
-
     Handler handler;
     StatisticsTable<ServerMethodStatistics>::Row* statistics = nullptr;
-    /// Zero for a method without a full name.
-    std::uint32_t fingerprint = 0;
     /// See RegisteredMethod.
     std::size_t reserved_response_bytes = 0;
   };
+
+  /// No handler can have this id.
+  static constexpr MethodId kInvalidMethod = ~MethodId{0};
 
   /// `thread_statistics` outlives the context.
   explicit ThreadContext(Statistics& thread_statistics) : statistics(thread_statistics) {}

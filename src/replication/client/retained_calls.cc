@@ -31,7 +31,7 @@ std::vector<UnresolvedCall> RetainedCalls::list_unresolved_calls(std::uint64_t c
   std::vector<UnresolvedCall> calls;
   for (const DetachedCall& call : unresolved_calls_.at(connection_id)) {
     if (calls.size() == kMaxCallsPerResolution) break;
-    calls.push_back({call.sequence, MethodSelector(call.method, call.method_fingerprint)});
+    calls.push_back({call.sequence, call.method});
   }
   return calls;
 }

@@ -19,7 +19,6 @@ static auto tie_fields(FieldOrder, ShardMap& value) {
 static auto tie_fields(FieldOrder, OpenRequest& value) { return std::tie(value.secret); }
 static auto tie_fields(FieldOrder, OpenResponse& value) { return std::tie(value.handle, value.epoch); }
 static auto tie_fields(FieldOrder, ConnectionProof& value) { return std::tie(value.handle, value.secret); }
-static auto tie_fields(FieldOrder, MethodSelector& value) { return std::tie(value.id, value.fingerprint); }
 static auto tie_fields(FieldOrder, UnresolvedCall& value) { return std::tie(value.sequence, value.method); }
 static auto tie_fields(FieldOrder, ResolveRequest& value) { return std::tie(value.connection, value.calls); }
 static auto tie_fields(FieldOrder, ResolvedOutcome& value) {

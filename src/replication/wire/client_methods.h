@@ -94,7 +94,7 @@ struct ConnectionProof {
 
 struct UnresolvedCall {
   std::uint64_t sequence = 0;
-  MethodSelector method;
+  MethodId method = 0;
 };
 
 struct ResolveRequest {

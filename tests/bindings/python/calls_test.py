@@ -148,7 +148,7 @@ def test_option_beyond_its_integer_type_raises_error(client: crpc.Client, server
 def test_invalid_call_arguments_are_named_and_submit_nothing(client: crpc.Client, server: Server) -> None:
     session = client.open_session(server.address, service_name=crpc.UNNAMED)
     cases: list[tuple[dict[str, Any], type[Exception], str]] = [
-        ({"method": 65536}, ValueError, "method is 65536, but must be from 0 to 65535"),
+        ({"method": 2**64}, ValueError, f"method is {2**64}, but must be from 0 to {2**64 - 1}"),
         ({"method": -1}, ValueError, "method is -1"),
         ({"method": 1.5}, TypeError, "method must be an integer, not float"),
         ({"request": "secret"}, TypeError, "request must be a bytes-like object, not str"),

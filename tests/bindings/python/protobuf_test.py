@@ -130,22 +130,10 @@ def test_resolution_is_decoded(generated: SimpleNamespace, session: crpc.Session
     assert result.resolve_outcome_blocking().response.cents == 7
 
 
-def find_colliding_methods() -> tuple[str, str]:
-    names_by_id: dict[int, str] = {}
-    while True:
-        name = f"Method{len(names_by_id)}"
-        other_name = names_by_id.setdefault(crpc.derive_method_id(f"Service/{name}"), name)
-        if other_name != name:
-            return other_name, name
-
-
 def test_unsupported_service_is_refused(tmp_path: Path) -> None:
-    first, second = find_colliding_methods()
     for methods, message in [
         ("rpc Watch(M) returns (stream M);", "Service/Watch is a streaming method"),
         ("rpc Get(None) returns (M);", "'None' is not a Python identifier"),
-        (f"rpc {first}(M) returns (M); rpc {second}(M) returns (M);",
-         f"Service/{first} and Service/{second} have the same id"),
     ]:
         text = f'syntax = "proto3"; message M {{}} message None {{}} service Service {{ {methods} }}'
         process = run_protoc(tmp_path, {"service.proto": text})

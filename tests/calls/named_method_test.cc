@@ -1,21 +1,21 @@
-// Two method names with one id, in every form of call.
+// Two method names whose 16-bit hashes collide, in every form of call.
 
 #include "runtime/loopback_fixture.h"
 
 namespace crpc::test {
 namespace {
 
-constexpr MethodId kSharedId = 39005;
-constexpr Method<std::string, std::string> kCharge{kSharedId, "ledger.Shard/ChargeBalance"};
-constexpr Method<std::string, std::string> kRead{kSharedId, "ledger.Shard/ReadInterest"};
-static_assert(derive_method_id(kCharge.name) == kSharedId && derive_method_id(kRead.name) == kSharedId);
-static_assert(MethodSelector::from_name(kRead.name).fingerprint == 0x494d82ec);
+constexpr auto kCharge = Method<std::string, std::string>::from_name("ledger.Shard/ChargeBalance");
+constexpr auto kRead = Method<std::string, std::string>::from_name("ledger.Shard/ReadInterest");
+// The published test vectors of FNV-1a.
+static_assert(derive_method_id("a") == 0xaf63dc4c8601ec8c &&
+              derive_method_id("foobar") == 0x85944171f73967e8);
 
 Task<TypedResult<std::string>> await_read(Session session, std::string request, CallOptions options) {
   co_return co_await kRead.call(session, request, options);
 }
 
-class MethodFingerprintTest : public LoopbackTest {
+class NamedMethodTest : public LoopbackTest {
  protected:
   void start_with_charge(const MethodOptions& options = {}) {
     create_server();
@@ -30,7 +30,7 @@ class MethodFingerprintTest : public LoopbackTest {
   std::atomic<int> charge_count{0};
 };
 
-TEST_F(MethodFingerprintTest, OtherNameIsUnknownInEveryFormOfCall) {
+TEST_F(NamedMethodTest, OtherNameIsUnknownInEveryFormOfCall) {
   start_with_charge();
   Metadata full_metadata;
   full_metadata.set("k", std::string(kMaxMetadataBytes - 4, 'v'));
@@ -53,13 +53,13 @@ TEST_F(MethodFingerprintTest, OtherNameIsUnknownInEveryFormOfCall) {
   }
 }
 
-TEST_F(MethodFingerprintTest, LabelAndWorkerPoolKeepTheCheck) {
+TEST_F(NamedMethodTest, LabelAndWorkerPoolKeepTheCheck) {
   start_with_charge({.name = "charge", .dispatch = Dispatch::kWorkerPool});
   EXPECT_THAT(kRead.call_blocking(session, "a", kCallOptions), IsRefusal(Status::kUnknownMethod));
   EXPECT_EQ(kCharge.call_blocking(session, "b", kCallOptions).get_response(), "b");
 }
 
-TEST_F(MethodFingerprintTest, FullNameOfAnotherIdIsRejected) {
+TEST_F(NamedMethodTest, FullNameOfAnotherIdIsRejected) {
   create_server();
   const MethodOptions options{.full_name = std::string(kCharge.name)};
   EXPECT_THAT(
@@ -67,22 +67,24 @@ TEST_F(MethodFingerprintTest, FullNameOfAnotherIdIsRejected) {
         server->register_method(
             kCustom, [](ServerCall) {}, options);
       },
-      ThrowsError("the id of that name is 39005"));
+      ThrowsError("the id of that name is " + std::to_string(kCharge.id)));
 }
 
-TEST_F(MethodFingerprintTest, CallWithoutANameMatchesTheId) {
+TEST_F(NamedMethodTest, NoNumberReachesANamedMethod) {
   start_with_charge();
-  EXPECT_THAT(call_text(kSharedId, "a"), HasResponse("a"));
-  constexpr Method<std::string, std::string> kLabelled{kSharedId, "charge"};
-  EXPECT_EQ(kLabelled.call_blocking(session, "b", kCallOptions).get_response(), "b");
+  ASSERT_THAT(call_text(kCharge.id, "a"), HasResponse("a"));
+  EXPECT_THAT(call_text(kCharge.id % 65536, "a"), IsRefusal(Status::kUnknownMethod));
+  // One of these is the alias that the first call has assigned.
+  for (MethodId number = 0xFF40; number <= kLastMethodNumber; ++number)
+    EXPECT_THAT(call_text(number, "a"), IsRefusal(Status::kUnknownMethod)) << number;
+  EXPECT_EQ(charge_count, 1);
 }
 
-TEST_F(MethodFingerprintTest, HandlerWithoutANameMatchesTheId) {
+TEST_F(NamedMethodTest, OutdatedStubIsRejectedAtRegistration) {
   create_server();
-  server->register_method(kSharedId, [](ServerCall call) { call.respond(call.request()); },
-                          {.name = "charge"});
-  start_and_connect();
-  EXPECT_EQ(kCharge.call_blocking(session, "a", kCallOptions).get_response(), "a");
+  constexpr Method<std::string, std::string> kOutdatedCharge{39005, kCharge.name};
+  EXPECT_THAT([&] { kOutdatedCharge.register_handler(*server, [](std::string request) { return request; }); },
+              ThrowsError("generate its stubs again"));
 }
 
 }  // namespace
