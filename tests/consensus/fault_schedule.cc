@@ -47,18 +47,23 @@ FaultSchedule::FaultSchedule(SimulatedShard& shard)
   for (double& probability : event_probabilities_) probability = draw_probability(random_, 1);
   event_probabilities_[static_cast<std::size_t>(ShardEvent::kCommit)] /= 4;
 
-  shard.set_network_faults({.max_delay = microseconds(100 << random_.draw_integer(0, 6)),
-                            .loss_probability = draw_probability(random_, 0.2),
-                            .duplicate_probability = draw_probability(random_, 0.2),
-                            .late_probability = draw_probability(random_, 0.2),
-                            .max_late_delay = max_fault_duration_});
-  shard.get_store().set_faults({.max_delay = microseconds(500 << random_.draw_integer(0, 6)),
-                                .request_loss_probability = draw_probability(random_, 0.6),
-                                .reply_loss_probability = draw_probability(random_, 0.6),
-                                .timeout = election_timeout_,
-                                .late_copy_probability = draw_probability(random_, 1),
-                                .max_late_copy_delay = max_fault_duration_});
   shard.set_event_observer(std::bind_front(&FaultSchedule::handle_event, this));
+}
+
+void FaultSchedule::start_faults() {
+  shard_.print_trace("faults start");
+  is_active_ = true;
+  shard_.set_network_faults({.max_delay = microseconds(100 << random_.draw_integer(0, 6)),
+                             .loss_probability = draw_probability(random_, 0.2),
+                             .duplicate_probability = draw_probability(random_, 0.2),
+                             .late_probability = draw_probability(random_, 0.2),
+                             .max_late_delay = max_fault_duration_});
+  shard_.get_store().set_faults({.max_delay = microseconds(500 << random_.draw_integer(0, 6)),
+                                 .request_loss_probability = draw_probability(random_, 0.6),
+                                 .reply_loss_probability = draw_probability(random_, 0.6),
+                                 .timeout = election_timeout_,
+                                 .late_copy_probability = draw_probability(random_, 1),
+                                 .max_late_copy_delay = max_fault_duration_});
   schedule_next_fault();
 }
 
@@ -146,8 +151,11 @@ void FaultSchedule::stop_leavers() {
     if (process == nullptr || process->is_paused()) continue;
     const Consensus& consensus = process->get_consensus();
     if (consensus.get_role() == ConsensusRole::kFailed || !consensus.can_leave()) continue;
-    // A process that stops while the shard is created may still become a member of its empty log.
-    if (consensus.get_epoch() > 0) leaver_ids_.insert(process->get_id());
+    // A late creation, or a primary that has missed the removal of its address, may still make it a member.
+    const ShardRecord* record = consensus.get_record();
+    const bool is_removed = record != nullptr && std::ranges::count(agreement::list_addresses(*record),
+                                                                    get_node_address(node_index)) == 0;
+    if (consensus.get_epoch() > 0 && !is_removed) leaver_ids_.insert(process->get_id());
     shard_.print_trace("{} may leave", get_node_name(node_index));
     shard_.kill_process(node_index);
     const auto has_left = [&](const Member& member) { return leaver_ids_.contains(member.id); };
@@ -249,6 +257,7 @@ void FaultSchedule::damage_store(std::size_t) {
     return;
   for (std::size_t node_index = 0; node_index < kNodeCount; ++node_index) {
     SimulatedProcess* process = shard_.get_process(node_index);
+    if (process != nullptr && requested_leaver_ids_.contains(process->get_id())) return;
     const ShardRecord* record = process != nullptr ? process->get_consensus().get_record() : nullptr;
     if (node_index < kReplicaCount ? record == nullptr || *record != records.back() : process != nullptr)
       return;
@@ -294,6 +303,7 @@ void FaultSchedule::request_leave(std::size_t node_index) {
   SimulatedProcess* process = shard_.get_process(node_index);
   if (process == nullptr || has_store_lost_data_) return;
   shard_.print_trace("{} asks to leave", get_node_name(node_index));
+  requested_leaver_ids_.insert(process->get_id());
   process->get_consensus().request_leave();
 }
 

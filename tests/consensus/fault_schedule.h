@@ -19,6 +19,7 @@ class FaultSchedule {
 
   /// Whether the store was emptied, restored or created anew.
   bool has_store_lost_data() const { return has_store_lost_data_; }
+  void start_faults();
   /// Undoes every fault that can be undone, and injects no more.
   void end_faults();
   /// Restarts the record's processes that have stopped or failed, and stops those that may leave.
@@ -68,7 +69,7 @@ class FaultSchedule {
   std::array<double, 7> event_probabilities_{};
   /// A shard without disks is otherwise soon lost, and the rest of its run finds nothing.
   bool spares_majority_ = false;
-  bool is_active_ = true;
+  bool is_active_ = false;
   std::vector<std::function<void()>> undo_actions_;
   std::array<bool, kNodeCount> is_held_down_{};
   std::array<std::optional<DiskImage>, kNodeCount> disk_images_;
@@ -77,6 +78,7 @@ class FaultSchedule {
   bool has_store_lost_data_ = false;
   /// A store's loss goes unnoticed if no process remembers its record.
   bool has_stopped_after_store_loss_ = false;
+  std::set<MemberId> requested_leaver_ids_;
   std::set<MemberId> leaver_ids_;
 };
 

@@ -25,7 +25,7 @@ class ModelState {
 
   LogIndex get_index() const { return index_; }
   std::uint64_t get_hash() const { return hash_; }
-  bool is_writing_snapshot() const { return use_ == Use::kSource; }
+  bool is_valid() const { return is_valid_; }
 
   void apply_entry(const CommittedEntry& committed);
   std::unique_ptr<SnapshotSource> create_source();

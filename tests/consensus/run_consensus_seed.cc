@@ -43,9 +43,12 @@ class SeedRun {
       faults_.emplace(shard_);
       schedule_call();
       schedule_supervision();
-      shard_.get_events().run_for(timeout_ * random_.draw_integer(6, 36));
-      faults_->end_faults();
-      check_liveness();
+      // Some recoveries happen under further faults.
+      do {
+        faults_->start_faults();
+        shard_.get_events().run_for(timeout_ * random_.draw_integer(6, 36));
+        faults_->end_faults();
+      } while (!check_liveness());
     } catch (const Violation& violation) {
       result.violation = violation.what();
     } catch (const Error& error) {
@@ -117,22 +120,24 @@ class SeedRun {
            shard_.get_stored_record() == *shard_.get_process(*primary)->get_consensus().get_record();
   }
 
-  void check_liveness() {
+  /// Returns false if a recovery has just started, and the faults should resume.
+  bool check_liveness() {
     const ShardCounters start = shard_.get_counters();
     const ShardCounters& counters = shard_.get_counters();
     for (int step = 1; step <= 2 * kLivenessTimeouts; ++step) {
       shard_.get_events().run_for(timeout_ / 2);
       if (counters.committed_commands > start.committed_commands &&
           counters.answered_queries > start.answered_queries && shard_.is_healthy() && is_store_current())
-        return;
+        return true;
       if (step % (2 * kSettleTimeouts) != 0) continue;
       const std::optional<ShardRecord> record = shard_.get_stored_record();
       if (!record) {
         shard_.get_store().create_cluster(kService, {shard_.get_written_records().back().addresses});
-      } else if (faults_->has_store_lost_data() && !was_recovered_ && !is_store_current()) {
+      } else if (faults_->has_store_lost_data() && !is_store_repaired_ && !is_store_current()) {
         repair_store();
       } else if (!is_survivable(*record)) {
-        recover_shard(*record);
+        if (recover_shard(*record) && !faults_->has_store_lost_data() && random_.draw_event(0.6))
+          return false;
       }
     }
     std::string reasons;
@@ -154,11 +159,12 @@ class SeedRun {
     });
     if (const std::optional<std::size_t> primary = shard_.find_primary())
       best = &shard_.get_process(*primary)->get_consensus();
-    if (best != nullptr && !best->get_status().store_error.empty()) request_recovery(*best);
+    if (best != nullptr && !best->get_status().store_error.empty())
+      is_store_repaired_ = request_recovery(*best);
   }
 
   /// Recovers from any copy, so that the others may have committed entries that the new history lacks.
-  void recover_shard(const ShardRecord& record) {
+  bool recover_shard(const ShardRecord& record) {
     visit_processes([&](SimulatedProcess& process) {
       const Consensus& consensus = process.get_consensus();
       if (consensus.is_serving() || consensus.get_status().refusal_reason.empty()) has_silent_refusal_ = true;
@@ -167,20 +173,26 @@ class SeedRun {
     if (std::exchange(has_silent_refusal_, false)) {
       if (++silent_refusal_count_ > 3)
         throw Violation("refusal", "a shard that cannot continue serves, or gives no reason");
-      return;
+      return false;
     }
+    silent_refusal_count_ = 0;
     SimulatedProcess* process =
         shard_.get_process(get_node_index(record.addresses[recovery_slot_++ % kReplicaCount]));
-    if (process == nullptr) return;
+    if (process == nullptr) return false;
+    if (const ConsensusStatus status = process->get_consensus().get_status(); !status.has_state) {
+      shard_.kill_process(get_node_index(status.self.address));  // As the error of request_recovery advises.
+      return false;
+    }
     shard_.expect_lossy_recovery();
-    request_recovery(process->get_consensus());
+    return request_recovery(process->get_consensus());
   }
 
-  void request_recovery(Consensus& consensus) {
+  bool request_recovery(Consensus& consensus) {
     const std::string error = consensus.request_recovery();
     shard_.print_trace("{} is told to recover: {}",
                        get_node_name(get_node_index(consensus.get_status().self.address)), error);
     was_recovered_ |= error.empty();
+    return error.empty();
   }
 
   SimulatedShard shard_;
@@ -191,6 +203,7 @@ class SeedRun {
   std::optional<FaultSchedule> faults_;
 
   bool was_recovered_ = false;
+  bool is_store_repaired_ = false;
   bool has_silent_refusal_ = false;
   int silent_refusal_count_ = 0;
 };

@@ -37,7 +37,8 @@ SimulatedProcess::SimulatedProcess(SimulatedShard& shard, std::size_t node_index
 }
 
 LogPosition SimulatedProcess::get_stored_position() {
-  return storage_ ? storage_->get_durable_position() : consensus_->get_last_position();
+  if (storage_) return storage_->get_durable_position();
+  return state_.is_valid() ? consensus_->get_last_position() : LogPosition{};
 }
 
 void SimulatedProcess::receive_request(std::size_t sender_index, MemberId sender_id, const Buffer& request) {

@@ -26,7 +26,8 @@ class SimulatedProcess final : public ConsensusHost {
   Consensus& get_consensus() { return *consensus_; }
   const ModelState& get_state() const { return state_; }
   bool is_paused() const { return pause_count_ > 0; }
-  /// The last entry that it has on disk, or in memory if it has no disk.
+  /// The last entry that it has on disk, or in memory if it has no disk. Entries without the state that
+  /// precedes them count for nothing.
   LogPosition get_stored_position();
   /// The requests that have no response yet.
   std::size_t count_open_requests() const { return open_request_count_; }

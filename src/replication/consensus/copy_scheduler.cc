@@ -72,6 +72,9 @@ void CopyScheduler::supervise_job(const BackupReport& own_report) {
     job.retention_index = std::max(job.retention_index, report.match_index);
     job.entry_bytes = process_.log.get_offset(job.retention_index) - job.start_offset;
   } else {
+    const bool is_obsolete = !job.order.is_checkpoint && report.state != StateCondition::kMissing &&
+                             report.is_matched && report.received_index >= job.order.min_index;
+    if (is_obsolete) return end_job(false);
     const bool has_better_source = job.order.source_id == process_.self.id && !job.is_fallback &&
                                    find_backup_source(job.order.recipient.id) != nullptr;
     if (has_better_source || !is_alive(job.order.source_id)) return end_job(true);

@@ -42,7 +42,12 @@ void LogReceiver::handle_heartbeat(const HeartbeatRequest& heartbeat) {
 
 void LogReceiver::handle_append(const AppendRequest& append, std::uint64_t max_unapplied_bytes) {
   handle_progress(append.progress);
-  if (process_.count_unapplied_bytes() > max_unapplied_bytes) return;
+  // A process without state helps to commit nothing, so the other backup keeps both its state and every
+  // committed entry.
+  if (process_.state == StateCondition::kMissing || process_.count_unapplied_bytes() > max_unapplied_bytes) {
+    merge_batch({append.batch.previous, {}});  // Its log can still match.
+    return;
+  }
   if (!merge_batch(append.batch)) {
     keep_early_batch(append.batch);
     return;

@@ -15,6 +15,7 @@ class LogReceiver {
 
   /// Whether the log is known to equal that of this epoch's primary, at least up to the commit index.
   bool is_matched() const { return received_index_.has_value(); }
+  bool has_received(LogIndex index) const { return received_index_ >= index; }
   /// Whether any primary may have counted this process.
   bool was_ever_matched() const { return was_ever_matched_; }
   /// Whether it has every entry that the primary had committed at its last but one heartbeat.
@@ -26,7 +27,7 @@ class LogReceiver {
 
   void start_epoch();
   void handle_heartbeat(const HeartbeatRequest& heartbeat);
-  /// Ignores the entries while more than `max_unapplied_bytes` wait to be applied.
+  /// Ignores the entries while the state is missing, or more than `max_unapplied_bytes` wait to be applied.
   void handle_append(const AppendRequest& append, std::uint64_t max_unapplied_bytes);
   /// The primary's log contains the snapshot's position, whose index is `index`.
   void handle_installed_snapshot(LogIndex index) { raise_received_index(index); }

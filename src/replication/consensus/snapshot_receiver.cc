@@ -21,6 +21,8 @@ bool SnapshotReceiver::would_start(const ChunkRequest& request) const {
     return process_.storage != nullptr && process_.state == StateCondition::kPresent &&
            request.position.index <= log.get_last_index();
   }
+  // Late entries have made the order obsolete. This process may now be the only backup that has them.
+  if (process_.state != StateCondition::kMissing && log_receiver_.has_received(order.min_index)) return false;
   // A matched log stays, so it must continue the snapshot.
   return !log_receiver_.is_matched() ||
          request.position.index >= std::max(log.get_base().index, log.get_checkpoint_index());
