@@ -1,4 +1,4 @@
-# GCC 12 accepts a class that holds an array of pointers (open)
+# GCC 12 accepts a class that holds an array of pointers
 
 Found by a model while it tested the padding of typed messages.
 
@@ -26,6 +26,16 @@ of arrays. An aggregate's members are therefore enumerated through its initializ
 
 C++20 offers no other access to the type of a private member. What remains is to reject valid classes too, which breaks programs that follow the manual in order to diagnose ones that do not.
 
-## Test
+## Fix
 
-`KnownIssue.ClassWithAnArrayOfViewsNeedsACodec` in `tests/layouts/layout_test.cc`.
+The third attempt, with an opt-in. A class that is no aggregate and has 8 bytes or more needs `crpc::kHasNoPointers` or a `Codec`; the library
+declares it for `std::chrono` types. It is a variable template and not a member, so that it works for another library's class and a derived class
+does not inherit it. The rule is the same with Clang, so that a change of compiler rejects nothing new. `BytewiseCodec` alone would have been a
+worse opt-in: it skips the checks of the other members too.
+
+Writing the tests showed a second gap. A member with a constructor template ends the enumeration of an aggregate's members, so an array of
+views after it went unchecked. Such an aggregate needs the opt-in too.
+
+## Tests
+
+`ClassWithAnArrayOfViewsNeedsACodec` and the two tests after it in `tests/layouts/layout_test.cc`.

@@ -36,3 +36,5 @@ Python stubs must be generated again to get the check.
 
 `tests/calls/method_fingerprint_test.cc`, `tests/core/fingerprint_test.cc`, `ToolTest.NameWithTheIdOfAnotherMethodIsUnknown` and
 `test_method_with_the_id_of_another_is_unknown` in `tests/bindings/python/protobuf_test.py`.
+
+C could send no fingerprint, so its calls still ran the other method. [64-bit ids](method-ids.md) have replaced this fix.
