@@ -73,7 +73,7 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
   return !is_closed_;
 }
 
-std::size_t CallDispatcher::count_affordable_calls(MethodId method) const {
+[[gnu::always_inline]] inline std::size_t CallDispatcher::count_affordable_calls(MethodId method) const {
   const std::size_t unretained_bytes = replies_.get_unretained_bytes();
   const std::size_t free_bytes =
       memory_.lease_free_bytes(unretained_bytes + SideTable::kCallReserveBytes, method);
