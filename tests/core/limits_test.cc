@@ -205,6 +205,23 @@ TEST_F(LimitsTest, RequestsThatCanNeverFitServerMemoryDelayNoOtherTransfer) {
   EXPECT_TRUE(run_call(kEcho, make_payload(10'000), {.timeout = 4ms}).is_ok());
 }
 
+TEST_F(LimitsTest, EarlierBurstsOfOpenConnectionsLeaveANewOneItsWindow) {
+  start_nodes({.limits = {.max_server_memory_bytes = 1 << 20}});
+  std::vector<Session> sessions;
+  for (int index = 0; index < 100; ++index) {
+    const Session& next = sessions.emplace_back(add_client().open_session(*server, {.slot_count = 1024}));
+    for (int count = 0; count < 1024; ++count) next.call(kEcho, ByteView(), {}, [](const CallResult&) {});
+    simulation.run_for(10ms);
+  }
+  simulation.set_link(*client, *server, {.latency = 10ms});
+  for (int count = 0; count < 32; ++count) submit_call(kEcho, "");
+  wait_for_completion(calls.back());
+  const TimePoint start_time = simulation.get_time();
+  for (int count = 0; count < 32; ++count) submit_call(kEcho, "");
+  EXPECT_THAT(wait_for_completion(calls.back()), HasResponse(""));
+  EXPECT_LT(simulation.get_time() - start_time, 15ms);
+}
+
 TEST_F(LimitsTest, ResponseOverMemoryLimitIsDelivered) {
   start_nodes({.limits = {.max_server_memory_bytes = 100'000}});
   const TrackedCall& call = start_deferred_call();

@@ -106,6 +106,34 @@ TEST_F(SequenceTest, WindowDoesNotGrowBeyondMemoryLimit) {
   EXPECT_THAT(exchange_frames(make_request(1023) + make_request(1024)), ElementsAre("response a"));
 }
 
+TEST_F(SequenceTest, LowerDemandForgetsNoState) {
+  open_connection();
+  get_header().window_order = 12;
+  exchange_frames(make_request(3000) + make_cancel(3001));
+  get_header().window_order = 0;
+  const std::string duplicates = make_run(3000, make_entry() + make_entry());
+  for (const unsigned watermark : {0U, 2990U}) {
+    get_header().watermark = watermark;
+    EXPECT_THAT(exchange_frames(duplicates), ElementsAre("response a", "refusal 3"));
+  }
+  EXPECT_THAT(exchange_frames(make_request(7000) + make_request(2990 + 4096)), ElementsAre("response a"));
+  EXPECT_EQ(execution_count, 2U);
+}
+
+TEST_F(SequenceTest, RequestWaitsWhileOtherWindowsHoldTheMemoryOfItsGrant) {
+  open_connection({.max_server_memory_bytes = 16384});
+  get_header().window_order = 10;
+  exchange_frames(make_request(0));
+  FrameClient other_peer(*this);
+  other_peer.client_header.window_order = 10;
+  EXPECT_THAT(other_peer.exchange_frames(make_request(1000)), ElementsAre("response a"));
+  EXPECT_THAT(exchange_frames(make_request(1000)), IsEmpty());
+  other_peer.client_header = {.watermark = 1001, .datagram_limit = 1472, .window_order = 0};
+  other_peer.exchange_frames(make_frame<detail::PingFrame>("", std::uint8_t{0}));
+  EXPECT_THAT(exchange_frames(make_request(500)), ElementsAre("response a"));
+  EXPECT_EQ(execution_count, 3U);
+}
+
 TEST_F(SequenceTest, FullWindowUnderMemoryPressureRefusesWithoutMemory) {
   open_connection({.max_server_memory_bytes = 16384});
   for (unsigned sequence = 0; sequence < 64; ++sequence)

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/run_seed.h"
@@ -55,16 +54,6 @@ TEST(SimulationRegressionTest, LateCopyOfAHelloStaysWithinMaxConnections) {
 
 TEST(SimulationRegressionTest, SecondHandshakeReplacesTheSuccessorOfItsPredecessor) {
   EXPECT_EQ(run_seed(927018849).violation, "");
-}
-
-TEST(KnownIssueSimulationTest, SessionWithoutSharedCreditsResolvesItsCallsInTime) {
-  const std::string violation = run_seed(840527091).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "has no resolution");
-}
-
-TEST(KnownIssueSimulationTest, LowerMtuDoesNotOutlastAShortIdleTimeout) {
-  const std::string violation = run_seed(940088733).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "failed with session_reset after the last fault");
 }
 
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
