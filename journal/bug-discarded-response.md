@@ -20,7 +20,9 @@ discarded, and that the refusals end when the memory returns.
 
 Two further causes have their own entries: the [worker queue](bug-worker-queue-loses-responses.md) and [leases](bug-socket-leases-free-memory.md).
 
-## Open
+## What remained open
+
+[The memory rule](memory-rule.md) has since closed this.
 
 A response is still discarded if the server could not foresee it: the first or an unusually large one of its method, or those of a burst of deferred calls that was admitted
 while over half of the memory was free. `KnownIssueResponseAdmission.BurstOfDeferredCallsLosesNoResponse` shows it.

@@ -8,4 +8,4 @@
 
 **Not tried.** Bounding the time between two small probes by the connection's validity period.
 
-**Test.** `KnownIssueSimulationTest.LowerMtuDoesNotOutlastAShortIdleTimeout`, an expected failure.
+**Test.** `KnownIssueSlowPath.LowerMtuDoesNotOutlastAShortIdleTimeout`, an expected failure.

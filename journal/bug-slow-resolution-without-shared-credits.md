@@ -12,4 +12,4 @@ The seed's `max_response_memory_bytes` is 22,405, so only one response can be as
 41 x 308 round trips of 3.2 ms, which is 40 s. The only other source of credits is the session's idle slots. Lending theirs was designed, but not built: it breaks the
 protocol's rule that each slot owns one credit, which the relay's auditor checks as `credits_exceeded`.
 
-**Test.** `KnownIssueSimulationTest.SessionWithoutSharedCreditsResolvesItsCallsInTime`, an expected failure.
+**Test.** `KnownIssueSlowPath.SessionWithoutSharedCreditsResolvesItsCallsInTime`, an expected failure.

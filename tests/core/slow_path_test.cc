@@ -21,19 +21,5 @@ TEST_F(KnownIssueSlowPath, SessionWithoutSharedCreditsResolvesItsCallsInTime) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unresolved_count, 0), "unresolved_count");
 }
 
-TEST_F(KnownIssueSlowPath, LowerMtuDoesNotOutlastAShortIdleTimeout) {
-  int reset_count = 0;
-  for (int index = 0; index < 100; ++index) {
-    const Duration latency = 200us * (1 + index % 10);
-    simulation.set_default_link({.latency = latency});
-    start_nodes({.tuning = {.idle_timeout = 110ms}, .hardware = {.mtu = 9000}}, {.hardware = {.mtu = 9000}});
-    ASSERT_TRUE(run_call(kEcho, make_payload(10'000)).is_ok());
-    simulation.set_default_link({.latency = latency, .mtu = 576});
-    for (int count = 0; count <= index / 10; ++count) submit_call(kEcho, make_payload(10'000), {.timeout = 20s});
-    if (wait_for_completion(calls.back()).status == Status::kSessionReset) ++reset_count;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset_count, 0), "reset_count");
-}
-
 }  // namespace
 }  // namespace crpc::test

@@ -1,0 +1,12 @@
+# Connections take turns on the workers
+
+**Problem.** The workers had one FIFO queue. A model tester submitted 1,000 calls of 30 ms from one client, and another client's stream got no worker for 5 s and broke.
+A queued call was also refused only when a worker reached it, so behind blocked workers it ended as `unknown`.
+
+**Decision.** Each connection has a queue of batches, and the workers serve the connections round-robin. A turn is one call, or 100 us of short ones, so short handlers still share one lock.
+A timer on an endpoint thread refuses a call once it has waited four fifths of its time. It runs at the earliest such time, and at most every millisecond plus 1 us per queued batch.
+
+- Admission control takes the wait of the oldest batch of any connection as the queue's delay. A light client's short wait would otherwise end an overload.
+- **Wrong guess: a refusal can end a turn.** With three clients at ten times the capacity, each connection then lost only one stale call per round, and 1,279 calls were queued against a limit of 1,000.
+  A connection now keeps its turn until one of its calls runs.
+- Turns are equal in number, not in time. A connection with long handlers gets more of the workers' time, but delays another by only one call per worker.
