@@ -40,7 +40,17 @@ Time of one CAS, with three etcd 3.4.23 members on the loopback of a busy 32-vCP
 | etcd | 2.3 ms | 5.8 ms | 13 ms, twice | 282 to 549 ms |
 | etcd with TLS | 2.7 ms | 7.5 ms | 18 ms, once | 301 to 644 ms |
 
-The last column is etcd's own election, with a timeout of 300 ms; which member led was inferred from the times. Packet loss towards etcd was not measured here.
+The last column is etcd's own election, with a timeout of 300 ms; which member led was inferred from the times.
+
+With nftables dropping 1% of the packets in a network namespace, one run of 2,000 CAS each, without TLS:
+
+| Loss | p50 | p99 | p99.9 | Over 100 ms |
+|---|---|---|---|---|
+| None | 2.1 ms | 11 ms | 15 ms | 0 |
+| To and from the client ports | 2.2 ms | 14 ms | 23 ms | 0 |
+| Also between the members | 2.3 ms | 14 ms | 25 ms | 0 |
+
+There was no run without hedging. TCP alone needs at least 200 ms to repair the loss of a lone request or response.
 
 ## Confirming a recovery
 

@@ -153,6 +153,32 @@ TEST(PaymentsTest, OtherGatewayCompletesATransferWhoseOutcomeTheFrontendReportsA
   EXPECT_EQ(deployment.read_balances(), (Balances{-250, 250, 0}));
 }
 
+TEST(PaymentsTest, SnapshotHasEveryKindOfStep) {
+  Deployment deployment(1, 2);
+  const TransferRequest declined_transfer = make_transfer(1, 0, 1, 1500);
+  const TransferRequest incoming_transfer = make_transfer(2, 1, 0, 900);
+  const TransferRequest settled_transfer = make_transfer(3, 0, 1, 30);
+  for (const TransferRequest& transfer : {declined_transfer, incoming_transfer, settled_transfer})
+    EXPECT_EQ(deployment.run_transfer(transfer).execution, crpc::Execution::kExecuted);
+  crash_shard(deployment, 1, 10s);
+  EXPECT_FALSE(deployment.is_transfer_decided(make_transfer(4, 0, 1, 4)));
+
+  // Every replica of shard 0 is rebuilt from another while that transfer is pending.
+  for (std::size_t index = 0; index < 3; ++index) {
+    Machine& machine = deployment.cluster.get_machine(0, index);
+    machine.erase_disk();
+    machine.get_node().start();
+    ASSERT_TRUE(deployment.simulation.run_until([&] { return machine.find_replica()->is_ready(); }));
+    ASSERT_GT(machine.find_replica()->get_statistics().snapshot_bytes_read, 0U);
+  }
+  deployment.simulation.run_for(15s);
+  EXPECT_EQ(deployment.read_balances(), (Balances{866, -866}));
+  EXPECT_EQ(deployment.run_transfer(declined_transfer).error_code, INSUFFICIENT_FUNDS);
+  EXPECT_TRUE(deployment.run_transfer(incoming_transfer).is_ok());
+  EXPECT_TRUE(deployment.run_transfer(settled_transfer).is_ok());
+  EXPECT_EQ(deployment.read_balances(), (Balances{866, -866}));
+}
+
 TEST(PaymentsTest, FieldOfANewerFrontendIsIgnored) {
   Deployment deployment(1);
   TransferRequest transfer = make_transfer(1, 0, 1, 100);

@@ -146,12 +146,17 @@ crpc::Session ClusterConnection::open_session(const crpc::replication::ShardReco
 
 std::vector<ShardReport> ClusterConnection::fetch_reports(
     const std::vector<crpc::replication::ShardRecord>& records) {
+  // More handshakes at once would use up the timeout on this thread.
+  constexpr std::size_t kMaxPendingCount = 1200;
   std::vector<ShardReport> reports;
-  std::size_t pending_count = 0;
+  reports.reserve(records.size());
   for (const crpc::replication::ShardRecord& record : records)
-    pending_count += reports.emplace_back(ShardReport{record, list_replicas(record)}).replicas.size();
+    reports.push_back({record, list_replicas(record)});
+  std::size_t pending_count = 0;
   for (ShardReport& report : reports) {
     for (ReplicaReport& replica : report.replicas) {
+      while (pending_count == kMaxPendingCount) endpoint_.run_once();
+      ++pending_count;
       const auto store_result = [&replica, &pending_count](const crpc::TypedResult<ReplicaStatus>& result) {
         if (result.is_ok()) {
           replica.status = result.get_response();
