@@ -8,7 +8,7 @@ a *life* is an incarnation, and the *hint* is the batch delay.
 
 | Subject | Entries |
 |---|---|
-| Protocol | [Protocol 2](protocol-2.md), [the first core design](core-design.md), [held calls](held-calls.md), [large messages](large-messages.md), [packet protection](packet-protection.md) |
+| Protocol | [Protocol 2](protocol-2.md), [the first core design](core-design.md), [held calls](held-calls.md), [large messages](large-messages.md), [packet protection](packet-protection.md), [agreement on a shard's log](agreement-protocol.md) |
 | Loss recovery and batching | [Tail recovery](tail-recovery.md), [probe storms](probe-storms.md), [the batch delay](pacing-policy.md) |
 | Congestion and overload | [Ranked goals](ranked-control.md), [ablation](control-ablation.md), [pacing transfers](transfer-pacing.md), [the queue budget](queue-budget.md), [incast and deep buffers](incast-and-buffers.md), [the earlier controller](congestion-control.md), [overload](overload-model.md), [unread responses](expired-responses.md), [the memory rule](memory-rule.md), [turns on the workers](worker-turns.md), [collapses after a stall](overload-collapses.md), [the earlier admission control](admission-control.md), [separate machines](fleet.md) |
 | Network paths | [One port for all threads](one-port.md), [path MTU discovery](path-mtu.md), [addresses that change](routes.md), [the right server](server-identity.md), [required service names](required-names.md), [redirects and retry budgets](redirects.md) |
@@ -17,4 +17,4 @@ a *life* is an incarnation, and the *hint* is the batch delay.
 | API | [Making misuse fail](api-safety.md), [misleading outcomes and callbacks](silent-misuse.md), [message padding](message-padding.md), [the call layer](call-layer.md), [ordered streams](ordered-streams.md), [C and Python bindings](bindings.md) |
 | Ledger and examples | [Replication](replication.md), [the load generator](load-generator.md), [the payments example](payments-example.md) |
 | Measurement | [Attributing latency](diagnosis.md), [baseline](baseline.md), [benchmark method](benchmark-method.md), [scoring control](control-scoring.md), [figures of protocol 1](protocol-1-figures.md), [earlier figures of protocol 2](earlier-figures.md), [the published figures](final-figures.md), [the cost of the bug fixes](cost-of-fixes.md) |
-| Verification | [Simulation](simulation.md), [fault checks on real processes](fault-checks.md), [promise audits](promise-audit.md), [one harness for all promises](chaos-harness.md), [review of protocol 2](protocol-2-review.md), [review of the API](api-review.md), [review of the thread pool, routing and streams](pool-review.md), [review of control](control-review.md) |
+| Verification | [Simulation](simulation.md), [simulating the agreement protocol](agreement-simulation.md), [fault checks on real processes](fault-checks.md), [promise audits](promise-audit.md), [one harness for all promises](chaos-harness.md), [review of protocol 2](protocol-2-review.md), [review of the API](api-review.md), [review of the thread pool, routing and streams](pool-review.md), [review of control](control-review.md) |

@@ -30,7 +30,9 @@ made at once, so the table cannot separate them; the second raised takeovers per
 The last two, and eight others, are caught by scripted scenarios instead. Random faults do not reach them, or too rarely for CI: the first needs three epochs with particular partial copies, and the second a move of two
 replicas, a lost reply and a pause. So a passing run of seeds is no evidence about those rules.
 
-One seeded bug was dropped. A backup that commits beyond its matched entries stalled 10 of 35,000 runs, but changed no entry: the first batch from a new primary starts exactly at the first conflict.
+Two seeded bugs were dropped. A backup that commits beyond its matched entries stalled 10 of 35,000 runs, but changed no entry: the first batch from a new primary starts exactly at the first conflict.
+A recipient that drops its log at the start of a snapshot passed 200,000 seeds once it could acknowledge nothing without a state: it lacks a committed entry, so both others have all of its entries. Dropping
+the log at the first contact with a primary is still caught.
 
 The same lesson came a second time. The first million seeds had one failure of the protocol, in which two members were left without a state. Once the majority check counted only entries that follow a valid state,
 141 of 20,000 seeds showed that bug.

@@ -92,9 +92,6 @@ CONSENSUS_MUTATIONS = [
                      " process_.log.get_commit_index() == 0) { process_.storage->start_checkpoint();"
                      " process_.log.install_snapshot({}, 0, false); }"
                      " process_.primary_id = request.header.sender.id;"),
-    expect_violation("log-dropped-before-snapshot", LOSS, "process_.state = StateCondition::kMissing;",
-                     "process_.state = StateCondition::kMissing; process_.log.install_snapshot({}, 0, false);"
-                     " if (process_.storage) process_.storage->start_checkpoint();"),
     expect_violation("ack-without-state", LOSS, "process_.state == StateCondition::kMissing", "false"),
     expect_test_failure("discarded-state-kept", "ProcessThatReturnsAfterARecoveryDropsTheDiscardedUpdates",
                         "common_index_ < report_.commit_index", "false"),
