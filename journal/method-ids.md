@@ -23,7 +23,8 @@ deterministic. "Mixed" calls eight methods in turn. All but the last column keep
 | **That frame, until the server has given the method an alias** | 1,427, 76.9 B | 1,929, 76.9 B | 1,428, 76.9 B | 1,950, 76.9 B | 16,267, 166 B |
 
 The third row is the final code with `MethodDecoder::assign_alias` disabled. Numbered calls gained from the second row to the third although their
-encoding is unchanged: the dispatcher now looks a method up once per run instead of twice, and checks no fingerprint.
+encoding is unchanged: the dispatcher now looks a method up once per run instead of twice, and checks no fingerprint. Forcing its
+memory check inline then took another 14 instructions from a mixed call, to 1,914 and 1,935.
 
 | Not built | Why |
 |---|---|
