@@ -255,6 +255,20 @@ TEST_F(BusyClientTest, ScatterGatherRoundsAreNotDelayed) {
   EXPECT_LT(round_duration, kRoundDuration + 100us);
 }
 
+TEST(ProbeTest, LongAckGapDoesNotPostponeTheProbeThatKeepsTheConnectionAlive) {
+  Statistics statistics;
+  LinkMeterPort link;
+  FlowPair flows(link, 1);
+  LossRecovery recovery(20us, flows, statistics);
+  recovery.set_max_probe_timeout(14ms);
+  Pacer& pacer = flows[TrafficClass::kSmall].get_pacer();
+  pacer.limits.ack_gap_ns_per_byte = 100'000;
+  pacer.limits.max_gap = 1s;
+  ASSERT_GT(pacer.compute_ack_gap(9000), 500ms);
+  recovery.record_packet(TrafficClass::kSmall, 9000, TimePoint(1s));
+  EXPECT_EQ(recovery.get_probe_time(), TimePoint(1s) + 14ms);
+}
+
 TEST(ProbeTest, FirstProbeOnALossyPathCopiesCallsThatWaitedForALongBatchDelay) {
   for (const unsigned batch_delay_us : {0U, 700U}) {
     Statistics statistics;

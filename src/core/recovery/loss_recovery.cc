@@ -33,9 +33,11 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
   if (probe_time_ != TimePoint::max()) return;
+  // If the path drops every large packet, only the probes keep the connection alive.
+  const Duration gap = flows_[traffic_class].get_pacer().compute_ack_gap(cost_bytes) / kAckGapDivisor;
   probe_time_ =
       now + std::max(get_first_probe_interval() + get_batch_delay(TrafficClass::kSmall) / kProbeMarginDivisor,
-                     flows_[traffic_class].get_pacer().compute_ack_gap(cost_bytes) / kAckGapDivisor);
+                     std::min(gap, max_probe_timeout_));
 }
 
 Duration LossRecovery::get_max_probe_interval() const {
