@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <span>
-
 #include "core/server/call_holder.h"
 #include "core/server/deferred_call.h"
 #include "crpc/detail/fork_guard.h"
@@ -162,50 +160,64 @@ bool WorkerPool::yield_worker(const ServerCall& call, Continuation continuation)
 
 void WorkerPool::collect_call(ServerCall& call, WorkerHandler* handlers) {
   thread_local std::vector<QueuedCall> calls;  // An endpoint thread belongs to one Server.
-  thread_local std::uint64_t connection_id = 0;
   // Unlike a posted task, a timer also runs when the endpoint is destroyed.
-  const bool is_scheduled = !calls.empty() || EventLoop::get_current().start_timer(TimePoint{}, [this] {
-    enqueue_calls(connection_id, calls);
-  });
-  if (const std::uint64_t id = HeldCalls::get_socket(call).get_call_id().connection_id; id != connection_id)
-    enqueue_calls(std::exchange(connection_id, id), calls);
-  calls.push_back({std::move(call), handlers});
+  const bool is_scheduled =
+      !calls.empty() || EventLoop::get_current().start_timer(TimePoint{}, [this] { enqueue_calls(calls); });
+  const std::uint64_t connection_id = HeldCalls::get_socket(call).get_call_id().connection_id;
+  calls.push_back({std::move(call), handlers, connection_id});
   calls.back().memory = ReplyMailbox::get_current()->get_latest_memory();
-  if (!is_scheduled || calls.size() >= kMaxBatchCalls) enqueue_calls(connection_id, calls);
+  if (!is_scheduled || calls.size() >= kMaxBatchCalls) enqueue_calls(calls);
 }
 
-void WorkerPool::enqueue_calls(std::uint64_t connection_id, std::vector<QueuedCall>& calls) {
-  if (calls.empty()) return;
+std::shared_ptr<WorkerPool::Batch> WorkerPool::make_batch(std::span<QueuedCall> calls, TimePoint now) {
   auto batch = std::make_shared<Batch>();
+  batch->connection_id = calls.front().connection_id;
+  batch->enqueue_time = now;
   batch->calls.reserve(calls.size());
-  batch->connection_id = connection_id;
-  batch->enqueue_time = read_time(calls.front().call);
-
-  std::unique_lock lock(mutex_);
-  const bool is_stopped = is_stopped_;
-  const std::size_t accepted_count =
-      is_stopped ? 0 : std::min(calls.size(), max_queued_calls_ - queued_call_count_.load());
-  for (QueuedCall& queued : std::span(calls).first(accepted_count)) {
-    queued.expiry_time =
-        batch->enqueue_time + compute_max_wait(queued.call.get_deadline() - batch->enqueue_time);
+  for (QueuedCall& queued : calls) {
+    queued.expiry_time = now + compute_max_wait(queued.call.get_deadline() - now);
     batch->expiry_time = std::min(batch->expiry_time, queued.expiry_time);
     batch->calls.push_back(std::move(queued));
   }
-  queued_call_count_ += accepted_count;
-  schedule_expiry(batch->expiry_time);
-  if (accepted_count > 0) queue_.push_batch(connection_id, std::move(batch));
-  unlock_and_wake(lock);
+  return batch;
+}
 
-  for (QueuedCall& queued : std::span(calls).subspan(accepted_count)) {
+void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
+  if (calls.empty()) return;
+  const TimePoint now = read_time(calls.front().call);
+  thread_local std::vector<std::shared_ptr<Batch>> batches;
+  for (auto first = calls.begin(); first != calls.end();) {
+    const auto end = std::find_if(first, calls.end(), [&](const QueuedCall& queued) {
+      return queued.connection_id != first->connection_id;
+    });
+    batches.push_back(make_batch({std::exchange(first, end), end}, now));
+  }
+  calls.clear();
+
+  std::vector<ServerCall> refused_calls;
+  std::unique_lock lock(mutex_);
+  const bool is_stopped = is_stopped_;
+  for (std::shared_ptr<Batch>& batch : batches) {
+    const std::size_t free_count = is_stopped ? 0 : max_queued_calls_ - queued_call_count_.load();
+    for (; batch->calls.size() > free_count; batch->calls.pop_back())
+      refused_calls.push_back(std::move(batch->calls.back().call));
+    if (batch->calls.empty()) continue;
+    queued_call_count_ += batch->calls.size();
+    schedule_expiry(batch->expiry_time);
+    queue_.push_batch(batch->connection_id, batch);
+  }
+  unlock_and_wake(lock);
+  batches.clear();
+
+  for (ServerCall& call : refused_calls) {
     if (is_stopped) {
-      refuse_after_stop(queued.call);
+      refuse_after_stop(call);
     } else {
-      queued.call.refuse(
+      call.refuse(
           fmt::format("the server's worker queue is full: max_queued_worker_calls is {}", max_queued_calls_),
           Status::kServerOverloaded);
     }
   }
-  calls.clear();
 }
 
 bool WorkerPool::take_call(QueuedCall& queued) {

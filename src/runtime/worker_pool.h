@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -79,6 +80,7 @@ class WorkerPool {
   struct QueuedCall {
     ServerCall call;
     WorkerHandler* handlers = nullptr;  ///< One copy per worker.
+    std::uint64_t connection_id = 0;
     /// From this time on, the call cannot finish.
     TimePoint expiry_time{};
     /// Set atomically by the thread that removes `call`.
@@ -101,11 +103,13 @@ class WorkerPool {
     std::atomic<std::size_t> next_index{0};
   };
 
-  /// Adds `call` to the calling endpoint's batch, which is queued when it is full, the connection changes or
-  /// the poll ends.
+  /// Adds `call` to those of the calling endpoint, which are queued together when they are many or the poll
+  /// ends.
   void collect_call(ServerCall& call, WorkerHandler* handlers);
   /// Empties `calls`. Refuses those that exceed the queue's limit, or all after stop.
-  void enqueue_calls(std::uint64_t connection_id, std::vector<QueuedCall>& calls);
+  void enqueue_calls(std::vector<QueuedCall>& calls);
+  /// Moves `calls`, which are of one connection, to a new batch.
+  static std::shared_ptr<Batch> make_batch(std::span<QueuedCall> calls, TimePoint now);
   /// Returns null once every call of `batch` is taken.
   QueuedCall* claim_call(Batch& batch);
   /// Returns false if another thread has taken `queued`.

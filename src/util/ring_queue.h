@@ -31,9 +31,12 @@ class RingQueue {
   void reserve_element() {
     if (size() == capacity_) grow_storage();
   }
-  void push_back(const Element& element) {
+  void push_back(const Element& element) { append_element() = element; }
+  /// Returns a new last element with stale contents. Filling it in place avoids the store-forwarding stalls
+  /// of a copy.
+  Element& append_element() {
     reserve_element();
-    elements_[tail_++ & (capacity_ - 1)] = element;
+    return elements_[tail_++ & (capacity_ - 1)];
   }
 
  private:

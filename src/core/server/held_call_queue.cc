@@ -42,8 +42,18 @@ std::uint64_t HeldCallQueue::get_acknowledged_sequence() {
 inline HeldCallId HeldCallQueue::hold_inline_call() {
   ServerConnection& connection = *replies_.get_connection();
   const TimePoint now = admission_.get_time();
-  calls_.push_back({connection.id, call_.get_sequence(), now, call_.get_lifetime(),
-                    get_state().acks.add_call(now), call_.method, true});
+  const AckQueue::Serial ack_serial = get_state().acks.add_call(now);
+  const CallLifetime lifetime = call_.get_lifetime();
+  Call& call = calls_.append_element();
+  call.connection_id = connection.id;
+  call.sequence = call_.get_sequence();
+  call.hold_time = now;
+  call.arrival_time = lifetime.arrival_time;
+  call.deadline = lifetime.deadline;
+  call.method = call_.method;
+  call.ack_serial = ack_serial;
+  call.is_response_discardable = lifetime.is_response_discardable;
+  call.is_held = true;
   connection.side_table.add_held_call();
   memory_.charge_bytes(SideTable::kCallReserveBytes);
   call_.mark_held();
@@ -70,7 +80,7 @@ HeldCallId HeldCallQueue::hold_call(ServerCall& call) {
 void HeldCallQueue::withhold_response(ResponseGroupId group_id, ByteView response) {
   WithheldResponses& responses = context_.thread->response_groups.find_or_add_responses(group_id, *this);
   responses.bytes.insert(responses.bytes.end(), response.begin(), response.end());
-  responses.calls.push_back({hold_inline_call(), response.size()});
+  responses.calls.emplace_back() = {hold_inline_call(), response.size()};
 }
 
 void HeldCallQueue::queue_responses(WithheldResponses responses) {
@@ -86,42 +96,51 @@ inline void HeldCallQueue::remove_finished_calls() {
   for (; !calls_.empty() && !calls_.front().is_held; calls_.pop_front()) ++first_id_;
 }
 
-inline HeldCallQueue::Call HeldCallQueue::take_call(Call& call) {
+inline RegisteredMethod& HeldCallQueue::release_call(Call& call) {
   call.is_held = false;
-  const Call copy = call;
   remove_finished_calls();
   memory_.refund_bytes(SideTable::kCallReserveBytes);
   admission_.get_deferred_calls().refund_amount(1);
-  --methods_.get_entry(copy.method).deferred_call_count;
-  return copy;
+  if (resumed_target_ == nullptr || resumed_method_ != call.method) {
+    resumed_method_ = call.method;
+    resumed_target_ = &methods_.get_entry(call.method);
+    call_.set_target(*resumed_target_);
+  }
+  --resumed_target_->deferred_call_count;
+  return *resumed_target_;
 }
 
-inline void HeldCallQueue::resume_call(const Call& call, const Handler& handler) {
-  ServerConnection* connection = replies_.get_connection();
-  if (connection == nullptr || connection->id != call.connection_id) {
-    connection = connections_.find_connection(call.connection_id);
-    if (connection == nullptr) return;
-    replies_.begin_reply(*connection);
-  }
-  RegisteredMethod& target = methods_.get_entry(call.method);
+bool HeldCallQueue::select_connection(std::uint64_t connection_id) {
+  ServerConnection* const connection = connections_.find_connection(connection_id);
+  if (connection == nullptr) return false;
+  if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
   call_.set_connection(*connection);
-  call_.set_target(target);
-  call_.set_held_call(call.method, call.lifetime);
-  if (call_.run_handler(handler, call.sequence, {})) [[likely]] {
+  resumed_connection_ = connection;
+  return true;
+}
+
+[[gnu::always_inline]] inline void HeldCallQueue::resume_call(Call& call, const Handler& handler) {
+  RegisteredMethod& target = release_call(call);
+  const bool is_selected = resumed_connection_ != nullptr && resumed_connection_->id == call.connection_id;
+  if (!is_selected && !select_connection(call.connection_id)) return;
+  ServerConnection& connection = *resumed_connection_;
+  connection.side_table.remove_held_call();
+  const AckQueue::Serial ack_serial = call.ack_serial;
+  const std::uint64_t sequence = call.sequence;
+  const TimePoint arrival_time = call.arrival_time;
+  call_.set_held_call(call.method, {arrival_time, call.deadline, call.is_response_discardable});
+  if (call_.run_handler(handler, sequence, {})) [[likely]] {
     target.statistics->count_calls(Status::kOk);
-    const TimePoint arrival_time = call.lifetime.arrival_time;
-    target.record_deferred_success(answer_time_ - arrival_time, call.lifetime.deadline - arrival_time,
-                                   answer_time_);
-  } else if (SideEntry* entry = connection->side_table.find_entry(call.sequence)) {
+    target.record_deferred_success(answer_time_ - arrival_time, call_.deadline - arrival_time, answer_time_);
+  } else if (SideEntry* entry = connection.side_table.find_entry(sequence)) {
     entry->was_held = true;
   }
-  connection->side_table.remove_held_call();
-  connection->held_calls->acks.remove_call(call.ack_serial);
+  connection.held_calls->acks.remove_call(ack_serial);
 }
 
 void HeldCallQueue::answer_call(HeldCallId id, const Handler& respond) {
   if (Call* call = find_call(id)) [[likely]]
-    return resume_call(take_call(*call), respond);
+    return resume_call(*call, respond);
   const auto node = deferred_calls_.extract(id);
   CRPC_ASSERT(node);
   // It is empty if the connection had ended when the call became late.
@@ -130,8 +149,10 @@ void HeldCallQueue::answer_call(HeldCallId id, const Handler& respond) {
 
 void HeldCallQueue::abort_call(HeldCallId id) {
   Call* const call = find_call(id);
+  if (call != nullptr) release_call(*call);
   const std::uint64_t connection_id =
-      call != nullptr ? take_call(*call).connection_id : deferred_calls_.at(id).connection_id;
+      call != nullptr ? call->connection_id : deferred_calls_.at(id).connection_id;
+  resumed_connection_ = nullptr;
   if (ServerConnection* connection = connections_.find_connection(connection_id)) {
     replies_.send_close(*connection);
     connections_.remove_connection(*connection);
@@ -170,7 +191,7 @@ void HeldCallQueue::defer_late_calls(TimePoint receive_horizon) {
   const Handler defer_call = [&deferred](ServerCall call) { deferred->call = std::move(call); };
   while (has_late_call()) {
     deferred = &deferred_calls_.emplace(first_id_, Deferred{calls_.front().connection_id, {}}).first->second;
-    resume_call(take_call(calls_.front()), defer_call);
+    resume_call(calls_.front(), defer_call);
   }
 }
 

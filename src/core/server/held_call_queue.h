@@ -45,6 +45,8 @@ class HeldCallQueue final : public HeldCalls {
   bool run_pending_work(TimePoint receive_horizon) {
     if (receive_horizon < get_next_deadline()) [[likely]]
       return false;
+    resumed_connection_ = nullptr;
+    resumed_target_ = nullptr;
     if (get_signal()->clear_signal()) send_answers();
     defer_late_calls(receive_horizon);
     return true;
@@ -59,9 +61,11 @@ class HeldCallQueue final : public HeldCalls {
     std::uint64_t connection_id = 0;
     std::uint64_t sequence = 0;
     TimePoint hold_time;
-    CallLifetime lifetime;
-    AckQueue::Serial ack_serial = 0;
+    TimePoint arrival_time;
+    TimePoint deadline;
     MethodId method = 0;
+    AckQueue::Serial ack_serial = 0;
+    bool is_response_discardable = false;
     /// False once the call is answered, aborted or in `deferred_calls_`.
     bool is_held = false;
   };
@@ -78,11 +82,13 @@ class HeldCallQueue final : public HeldCalls {
     return id - first_id_ < calls_.size() && calls_[id - first_id_].is_held ? &calls_[id - first_id_]
                                                                             : nullptr;
   }
-  /// Removes `call` from the queue, and returns a copy.
-  Call take_call(Call& call);
+  /// Removes `call` from the queue, and returns its method. `call` stays readable until another call is held.
+  RegisteredMethod& release_call(Call& call);
   void remove_finished_calls();
-  /// Runs `handler` with a call from take_call, unless its connection has ended.
-  void resume_call(const Call& call, const Handler& handler);
+  /// Releases `call`, and runs `handler` with it unless its connection has ended.
+  void resume_call(Call& call, const Handler& handler);
+  /// Opens the reply to a connection, and points `call_` to it. Returns false if it has ended.
+  bool select_connection(std::uint64_t connection_id);
   void send_answers();
   void defer_late_calls(TimePoint receive_horizon);
 
@@ -99,6 +105,10 @@ class HeldCallQueue final : public HeldCalls {
   HeldCallId first_id_ = 0;
   std::unordered_map<HeldCallId, Deferred> deferred_calls_;
   bool has_new_calls_ = false;
+  /// Of the latest resumed call in the current run_pending_work, or null.
+  ServerConnection* resumed_connection_ = nullptr;
+  RegisteredMethod* resumed_target_ = nullptr;
+  MethodId resumed_method_ = 0;
   /// The start of the current send_answers.
   TimePoint answer_time_;
 

@@ -19,12 +19,17 @@ class ServerMemory {
       : pool_(pool),
         gauge_(gauge),
         account_(account),
+        is_shared_(sharer_count > 1),
         small_bytes_(account.get_limit_bytes(), gauge),
         free_window_bytes_(account.get_reserve_bytes() / sharer_count) {
-    small_bytes_.share_limit(account.small_bytes);
+    if (is_shared_) small_bytes_.share_limit(account.small_bytes);
   }
 
-  void return_lease() { small_bytes_.return_lease(); }
+  /// Makes the account show what the socket uses.
+  void return_lease() {
+    is_shared_ ? small_bytes_.return_lease()
+               : account_.small_bytes.store(small_bytes_.get_used_amount(), std::memory_order_relaxed);
+  }
 
   /// True for the methods that may use the last part of the limit. An operator needs them to find what holds
   /// the rest, and a replicated service to stay alive.
@@ -98,6 +103,7 @@ class ServerMemory {
   BlockPool& pool_;
   Counter& gauge_;
   MemoryAccount& account_;
+  bool is_shared_;
   Quota small_bytes_;
   std::size_t free_window_bytes_;
   std::size_t privileged_bytes_ = std::min(account_.get_reserve_bytes() / 2, kMaxPrivilegedBytes);
