@@ -1,4 +1,4 @@
-add_library(crpc_c SHARED call.cc client.cc sharded_session.cc)
+add_library(crpc_c SHARED call.cc client.cc completion_queue.cc sharded_session.cc)
 add_library(crpc::c ALIAS crpc_c)
 target_include_directories(crpc_c PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(crpc_c PRIVATE crpc::replication fmt::fmt)

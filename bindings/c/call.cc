@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <atomic>
 #include <limits>
 #include <utility>
@@ -11,25 +12,12 @@
 #include "handles.h"
 
 using crpc::c::catch_errors;
+using crpc::c::copy_options;
 using crpc::c::create_handle;
+using crpc::c::make_view;
 using crpc::c::require_argument;
 
 namespace {
-
-crpc::ByteView make_view(const void* data, std::size_t size, const char* name) {
-  if (size == 0) return {};
-  return {static_cast<const std::byte*>(require_argument(data, name)), size};
-}
-
-crpc::CallOptions copy_options(const crpc_call_options* options) {
-  if (options == nullptr) return {};
-  if (options->has_wall_clock_deadline) {
-    throw crpc::Error(fmt::format(
-        "deadline_ns is {}, more than {} years from now; it must be a time of CLOCK_MONOTONIC",
-        options->value.deadline.time_since_epoch().count(), crpc::bindings::kMaxDeadlineDistance.count()));
-  }
-  return options->value;
-}
 
 /// Writes the output parameter `call_id` once, before the call's callback starts, which may free its memory.
 class CallIdOutput {
@@ -110,6 +98,21 @@ crpc_error* submit_call(crpc_session* session, Method method, const void* reques
 
 }  // namespace
 
+crpc::ByteView crpc::c::make_view(const void* data, std::size_t size, const char* name) {
+  if (size == 0) return {};
+  return {static_cast<const std::byte*>(require_argument(data, name)), size};
+}
+
+crpc::CallOptions crpc::c::copy_options(const crpc_call_options* options) {
+  if (options == nullptr) return {};
+  if (options->has_wall_clock_deadline) {
+    throw crpc::Error(fmt::format(
+        "deadline_ns is {}, more than {} years from now; it must be a time of CLOCK_MONOTONIC",
+        options->value.deadline.time_since_epoch().count(), crpc::bindings::kMaxDeadlineDistance.count()));
+  }
+  return options->value;
+}
+
 // The names are string literals, so they end in a null character.
 const char* crpc_status_get_name(crpc_status status) {
   if (!std::in_range<std::uint8_t>(status)) return "unrecognized";
@@ -144,6 +147,10 @@ crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_prio
     }
     require_argument(options, "options")->value.priority = static_cast<crpc::Priority>(priority);
   });
+}
+
+void crpc_call_options_set_record_timing(crpc_call_options* options, bool record_timing) {
+  options->value.record_timing = record_timing;
 }
 
 crpc_error* crpc_call_options_set_metadata(crpc_call_options* options, const char* key, const void* value,
@@ -228,6 +235,13 @@ const char* crpc_result_get_redirect_address(const crpc_result* result) {
 }
 
 uint32_t crpc_result_get_error_code(const crpc_result* result) { return result->value.get_error_code(); }
+
+int64_t crpc_result_get_stage_ns(const crpc_result* result, crpc_stage stage) {
+  const crpc::CallTiming timing = result->value.get_timing();
+  const std::array times{timing.queued,  timing.paced,           timing.network, timing.server_queued,
+                         timing.handler, timing.response_queued, timing.backoff, timing.unattributed};
+  return stage >= 0 && stage < std::ssize(times) ? times[stage].count() : 0;
+}
 
 crpc_error* crpc_result_wait_for_resolution(const crpc_result* result, int64_t timeout_ns,
                                             crpc_result** resolution) {

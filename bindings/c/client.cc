@@ -1,5 +1,7 @@
 // Errors, credentials, clients and sessions of the C API.
 
+#include <cstring>
+
 #include "handles.h"
 
 using crpc::c::catch_errors;
@@ -47,6 +49,11 @@ void crpc_error_destroy(crpc_error* error) {
 crpc_error* crpc_credentials_load_file(const char* path, crpc_credentials** credentials) {
   return create_handle(credentials, "credentials",
                        [&] { return crpc::Credentials::load_file(require_argument(path, "path")); });
+}
+
+crpc_error* crpc_credentials_parse_text(const char* text, crpc_credentials** credentials) {
+  return create_handle(credentials, "credentials",
+                       [&] { return crpc::Credentials::parse_text(require_argument(text, "text")); });
 }
 
 crpc_error* crpc_credentials_parse_hex(const char* text, crpc_credentials** credentials) {
@@ -114,6 +121,29 @@ crpc_error* crpc_client_set_credentials(crpc_client* client, const crpc_credenti
   return catch_errors([&] {
     require_argument(client, "client")
         ->value.set_credentials(require_argument(credentials, "credentials")->value);
+  });
+}
+
+crpc_error* crpc_client_get_statistic(crpc_client* client, const char* name, uint64_t* value) {
+  return catch_errors([&] {
+    *require_argument(value, "value") = 0;
+    const std::string_view expected_name = require_argument(name, "name");
+    const crpc::Statistics statistics = require_argument(client, "client")->value.get_statistics();
+    const crpc::Counter* counter = nullptr;
+#define CRPC_MATCH_METRIC(member, type, description) \
+  if (expected_name == #member) counter = &statistics.member;
+    CRPC_FOR_EACH_METRIC(CRPC_MATCH_METRIC)
+#undef CRPC_MATCH_METRIC
+    if (counter == nullptr) throw crpc::Error("no statistic has the name '" + std::string(name) + "'");
+    *value = *counter;
+  });
+}
+
+crpc_error* crpc_client_format_metrics(crpc_client* client, char** text) {
+  return catch_errors([&] {
+    *require_argument(text, "text") = nullptr;
+    *text = strdup(format_prometheus(require_argument(client, "client")->value.get_statistics()).c_str());
+    if (*text == nullptr) throw std::bad_alloc();
   });
 }
 

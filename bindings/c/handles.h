@@ -70,6 +70,10 @@ namespace crpc::c {
 /// Returns a static error if there is no memory for a new one.
 crpc_error* make_error(const char* message) noexcept;
 
+/// These two throw Error. `name` is that of the argument `data`, and `options` may be null.
+ByteView make_view(const void* data, std::size_t size, const char* name);
+CallOptions copy_options(const crpc_call_options* options);
+
 /// Defers pthread_cancel for its lifetime. A cancellation unwinds the stack, which the library's threads,
 /// waits and destructors do not allow.
 class CancellationBlocker {

@@ -43,6 +43,8 @@ class Credentials {
   /// Reads a key file. A line has a key of 64 hexadecimal digits and an optional name. `#` at the start of a
   /// line or after whitespace starts a comment. Throws Error, also if any user can write the file.
   static Credentials load_file(const std::string& path);
+  /// As load_file, with the content of a key file, such as from a secret store.
+  static Credentials parse_text(std::string_view text);
 
   /// No authentication and no encryption; datagrams carry a CRC32C.
   static Credentials make_insecure() {
@@ -55,6 +57,8 @@ class Credentials {
   const std::vector<ClusterKey>& get_keys() const { return keys_; }
 
  private:
+  /// Errors name `source`.
+  static Credentials parse_keys(std::string text, std::string_view source);
   void add_key(const ClusterKey& key);
 
   std::vector<ClusterKey> keys_;

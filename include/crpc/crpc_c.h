@@ -39,6 +39,7 @@ typedef struct crpc_sharded_session crpc_sharded_session;
 typedef struct crpc_retry_options crpc_retry_options;
 typedef struct crpc_call_options crpc_call_options;
 typedef struct crpc_result crpc_result;
+typedef struct crpc_completion_queue crpc_completion_queue;
 
 /* How a call completed. A later library may return further values. */
 typedef int32_t crpc_status;
@@ -81,6 +82,19 @@ enum {
 typedef int32_t crpc_priority;
 enum { CRPC_PRIORITY_LOW = 0, CRPC_PRIORITY_NORMAL = 1, CRPC_PRIORITY_HIGH = 2 };
 
+/* Where a call spends its time, as in CallTiming of the C++ API. */
+typedef int32_t crpc_stage;
+enum {
+  CRPC_STAGE_QUEUED = 0,
+  CRPC_STAGE_PACED = 1,
+  CRPC_STAGE_NETWORK = 2,
+  CRPC_STAGE_SERVER_QUEUED = 3,
+  CRPC_STAGE_HANDLER = 4,
+  CRPC_STAGE_RESPONSE_QUEUED = 5,
+  CRPC_STAGE_BACKOFF = 6,
+  CRPC_STAGE_UNATTRIBUTED = 7
+};
+
 typedef int32_t crpc_log_level;
 enum { CRPC_LOG_INFO = 0, CRPC_LOG_WARNING = 1, CRPC_LOG_ERROR = 2 };
 
@@ -105,6 +119,8 @@ void crpc_error_destroy(crpc_error* error);
 /* Credentials */
 
 CRPC_NODISCARD crpc_error* crpc_credentials_load_file(const char* path, crpc_credentials** credentials);
+/* `text` is the content of a key file. */
+CRPC_NODISCARD crpc_error* crpc_credentials_parse_text(const char* text, crpc_credentials** credentials);
 /* `text` is one key of 64 hexadecimal digits. */
 CRPC_NODISCARD crpc_error* crpc_credentials_parse_hex(const char* text, crpc_credentials** credentials);
 /* No authentication and no encryption. */
@@ -132,6 +148,10 @@ CRPC_NODISCARD crpc_error* crpc_client_create(const crpc_credentials* credential
 /* Replaces the keys. It blocks, so it fails inside a callback. */
 CRPC_NODISCARD crpc_error* crpc_client_set_credentials(crpc_client* client,
                                                        const crpc_credentials* credentials);
+/* Reads one number of the client's statistics, such as "calls_succeeded". */
+CRPC_NODISCARD crpc_error* crpc_client_get_statistic(crpc_client* client, const char* name, uint64_t* value);
+/* Writes all of them in the Prometheus text format. The caller passes `text` to free. */
+CRPC_NODISCARD crpc_error* crpc_client_format_metrics(crpc_client* client, char** text);
 /* Completes every call with CRPC_STATUS_CLOSED and closes the connections. Unless it is called from a
  * callback, every callback has returned when it does. Sessions may outlive the client and refuse every call.
  */
@@ -228,6 +248,8 @@ void crpc_call_options_set_timeout_ns(crpc_call_options* options, int64_t timeou
  * means no limit; with any other time more than 10 years ahead, a call returns an error. */
 void crpc_call_options_set_deadline_ns(crpc_call_options* options, int64_t deadline_ns);
 CRPC_NODISCARD crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_priority priority);
+/* Enables crpc_result_get_stage_ns. */
+void crpc_call_options_set_record_timing(crpc_call_options* options, bool record_timing);
 /* Adds or replaces an entry. `key` has 1 to 255 bytes. The limit for all entries is 1,024 bytes, of which
  * each takes 3 plus its key and value. */
 CRPC_NODISCARD crpc_error* crpc_call_options_set_metadata(crpc_call_options* options, const char* key,
@@ -282,6 +304,8 @@ const char* crpc_result_get_error_message(const crpc_result* result);
 uint32_t crpc_result_get_error_code(const crpc_result* result);
 /* Returns the address of CRPC_STATUS_REDIRECTED, such as "10.0.0.2:7400", and otherwise "". */
 const char* crpc_result_get_redirect_address(const crpc_result* result);
+/* Returns 0 for a call that did not record its timing, and for an unknown `stage`. */
+int64_t crpc_result_get_stage_ns(const crpc_result* result, crpc_stage stage);
 /* Waits for the final outcome of a blocking call, which the caller destroys: after CRPC_EXECUTION_UNKNOWN,
  * what `on_resolution` would receive, and otherwise a copy of `result`. After `timeout_ns` the outcome is
  * CRPC_STATUS_TIMEOUT with CRPC_EXECUTION_UNKNOWN, and the function can be called on `result` again. */
@@ -291,6 +315,45 @@ CRPC_NODISCARD crpc_error* crpc_result_wait_for_resolution(const crpc_result* re
 CRPC_NODISCARD crpc_error* crpc_result_copy(const crpc_result* result, crpc_result** copy);
 /* Not for the argument of a callback. */
 void crpc_result_destroy(crpc_result* result);
+
+/* A completion queue collects results for an event loop, or for a language whose callbacks from C are slow.
+ * Any thread may submit to it, and one at a time takes from it. */
+
+typedef struct crpc_completion {
+  uint64_t tag;
+  /* It is the second completion with this tag, which follows CRPC_EXECUTION_UNKNOWN if the call resolves. */
+  bool is_resolution;
+  crpc_status status;
+  crpc_execution execution;
+  const void* response;
+  size_t response_size;
+  /* May be NULL after a success that did not record its timing. */
+  const crpc_result* result;
+} crpc_completion;
+
+typedef struct crpc_submission {
+  /* If not NULL, nothing was submitted. */
+  crpc_error* error;
+  crpc_call_id call_id;
+} crpc_submission;
+
+CRPC_NODISCARD crpc_error* crpc_completion_queue_create(crpc_completion_queue** queue);
+/* Returns a non-blocking eventfd. Once it is readable, read it, and then take completions until none is left.
+ */
+int crpc_completion_queue_get_descriptor(const crpc_completion_queue* queue);
+/* Returns the number of `completions`, which are valid until the next call. It does not wait. */
+size_t crpc_completion_queue_take(crpc_completion_queue* queue, const crpc_completion** completions);
+/* No call or resolution may be outstanding. */
+void crpc_completion_queue_destroy(crpc_completion_queue* queue);
+
+/* Returns the id of a named method, such as "bank.Shard/Debit". A numbered method's id is its number. */
+uint64_t crpc_derive_method_id(const char* method_name);
+/* As crpc_session_call, but the result goes to `queue` with `tag`, and with `resolves` its resolution too. A
+ * `timeout_ns` other than 0 replaces that of `options`, which may be NULL. */
+CRPC_NODISCARD crpc_submission crpc_session_submit(crpc_session* session, uint64_t method,
+                                                   const void* request, size_t request_size,
+                                                   int64_t timeout_ns, const crpc_call_options* options,
+                                                   bool resolves, crpc_completion_queue* queue, uint64_t tag);
 
 #ifdef __cplusplus
 }

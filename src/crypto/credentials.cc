@@ -40,8 +40,7 @@ std::string_view trim_whitespace(std::string_view text) {
   return text.substr(first, text.find_last_not_of(kWhitespace) - first + 1);
 }
 
-/// Returns the text of a key file with LF line endings and without its byte order mark. `path` may name a
-/// pipe, which has no size.
+/// Stops after the first byte beyond kMaxKeyFileBytes. `path` may name a pipe, which has no size.
 std::string read_key_file(const std::string& path) {
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
   if (!file) throw_file_error("open", path, errno);
@@ -56,11 +55,16 @@ std::string read_key_file(const std::string& path) {
   std::string text(kMaxKeyFileBytes + 1, '\0');
   text.resize(std::fread(text.data(), 1, text.size(), file.get()));
   if (std::ferror(file.get()) != 0) throw_file_error("read", path, errno);
+  return text;
+}
+
+/// Returns `text` with LF line endings and without its byte order mark. Errors name `source`.
+std::string normalize_key_text(std::string text, std::string_view source) {
   if (text.size() > kMaxKeyFileBytes) {
-    throw Error(fmt::format("key file '{}' is larger than the limit of {} bytes", path, kMaxKeyFileBytes));
+    throw Error(fmt::format("{} is larger than the limit of {} bytes", source, kMaxKeyFileBytes));
   }
   if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
-    throw Error(fmt::format("key file '{}' is encoded as UTF-16; save it as ASCII or UTF-8", path));
+    throw Error(fmt::format("{} is encoded as UTF-16; save it as ASCII or UTF-8", source));
   }
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
@@ -152,8 +156,8 @@ void Credentials::add_key(const ClusterKey& key) {
   keys_.push_back(key);
 }
 
-Credentials Credentials::load_file(const std::string& path) {
-  std::istringstream lines(read_key_file(path));
+Credentials Credentials::parse_keys(std::string text, std::string_view source) {
+  std::istringstream lines(normalize_key_text(std::move(text), source));
   Credentials credentials;
   std::string line;
   for (std::size_t line_number = 1; std::getline(lines, line); ++line_number) {
@@ -162,14 +166,22 @@ Credentials Credentials::load_file(const std::string& path) {
     try {
       credentials.add_key(parse_key_line(content));
     } catch (const Error& error) {
-      throw Error(fmt::format("key file '{}', line {}: {}", path, line_number, error.what()));
+      throw Error(fmt::format("{}, line {}: {}", source, line_number, error.what()));
     }
   }
-  if (credentials.keys_.empty()) {
-    throw Error(fmt::format("key file '{}' contains no key; expected {} hexadecimal digits per line", path,
-                            kKeyDigits));
+  if (credentials.get_keys().empty()) {
+    throw Error(
+        fmt::format("{} contains no key; expected {} hexadecimal digits per line", source, kKeyDigits));
   }
   return credentials;
+}
+
+Credentials Credentials::load_file(const std::string& path) {
+  return parse_keys(read_key_file(path), fmt::format("key file '{}'", path));
+}
+
+Credentials Credentials::parse_text(std::string_view text) {
+  return parse_keys(std::string(text.substr(0, kMaxKeyFileBytes + 1)), "the key text");
 }
 
 }  // namespace crpc

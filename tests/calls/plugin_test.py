@@ -95,10 +95,11 @@ class PluginTest(unittest.TestCase):
         with self.assertRaisesRegex(GenerationError, "the type bank.ShardClient has the name of a class"):
             generate_method_ids(format_service("Shard", "Debit") + " message ShardClient {}")
 
-    def test_rejects_streaming(self) -> None:
+    def test_omits_a_streaming_method(self) -> None:
+        expected_ids = generate_method_ids(format_service("Shard", "Debit"))
         for prefix in ["Watch(", "returns ("]:
-            with self.assertRaisesRegex(GenerationError, "bank.Shard/Watch is a streaming method"):
-                generate_method_ids(format_service("Shard", "Watch").replace(prefix, prefix + "stream "))
+            text = format_service("Shard", "Watch", "Debit").replace(prefix, prefix + "stream ", 1)
+            self.assertEqual(generate_method_ids(text), expected_ids)
 
 
 if __name__ == "__main__":

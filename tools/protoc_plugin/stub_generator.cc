@@ -123,6 +123,16 @@ std::string get_function_name(const MethodDescriptor& method, const std::string&
                      kReservedFunctionNames);
 }
 
+/// crpc has only unary calls, so a streaming method gets no stub.
+std::vector<const MethodDescriptor*> list_unary_methods(const ServiceDescriptor& service) {
+  std::vector<const MethodDescriptor*> methods;
+  for (int index = 0; index < service.method_count(); ++index) {
+    const MethodDescriptor* method = service.method(index);
+    if (!method->client_streaming() && !method->server_streaming()) methods.push_back(method);
+  }
+  return methods;
+}
+
 void check_service(const ServiceDescriptor& service) {
   for (const char* suffix : {"Service", "Client"}) {
     const std::string class_name = fmt::format("{}{}", service.full_name(), suffix);
@@ -133,11 +143,9 @@ void check_service(const ServiceDescriptor& service) {
     }
   }
   std::map<std::string, std::string> methods_by_function;
-  for (int index = 0; index < service.method_count(); ++index) {
-    const MethodDescriptor& method = *service.method(index);
+  for (const MethodDescriptor* descriptor : list_unary_methods(service)) {
+    const MethodDescriptor& method = *descriptor;
     const std::string name = get_full_name(method);
-    if (method.client_streaming() || method.server_streaming())
-      throw crpc::Error(fmt::format("{} is a streaming method, but crpc has only unary calls", name));
     if (method.name().starts_with("__")) {
       throw crpc::Error(
           fmt::format("{} starts with two underscores, which C++ reserves; rename the method", name));
@@ -154,8 +162,8 @@ void check_service(const ServiceDescriptor& service) {
 /// Returns `text_template` once for each method of `service`.
 std::string format_methods(const ServiceDescriptor& service, std::string_view text_template) {
   std::string text;
-  for (int index = 0; index < service.method_count(); ++index) {
-    const MethodDescriptor& method = *service.method(index);
+  for (const MethodDescriptor* descriptor : list_unary_methods(service)) {
+    const MethodDescriptor& method = *descriptor;
     text += fmt::format(fmt::runtime(text_template), fmt::arg("service", service.name()),
                         fmt::arg("full_name", get_full_name(method)),
                         fmt::arg("id", crpc::derive_method_id(get_full_name(method))),

@@ -130,9 +130,16 @@ def test_resolution_is_decoded(generated: SimpleNamespace, session: crpc.Session
     assert result.resolve_outcome_blocking().response.cents == 7
 
 
+def test_streaming_method_is_omitted(tmp_path: Path) -> None:
+    methods = "rpc Watch(M) returns (stream M); rpc Get(M) returns (M);"
+    text = f'syntax = "proto3"; message M {{}} service Service {{ {methods} }}'
+    assert run_protoc(tmp_path, {"service.proto": text}).returncode == 0
+    module_text = (tmp_path / "service_crpc.py").read_text()
+    assert "Service/Get" in module_text and "Watch" not in module_text
+
+
 def test_unsupported_service_is_refused(tmp_path: Path) -> None:
     for methods, message in [
-        ("rpc Watch(M) returns (stream M);", "Service/Watch is a streaming method"),
         ("rpc Get(None) returns (M);", "'None' is not a Python identifier"),
     ]:
         text = f'syntax = "proto3"; message M {{}} message None {{}} service Service {{ {methods} }}'

@@ -1,0 +1,155 @@
+// Package crpc calls crpc servers and replicated services. Each call runs at most once, and its error says
+// whether it ran. All types are safe for concurrent use.
+package crpc
+
+// #cgo pkg-config: crpc-c
+// #include <stdlib.h>
+// #include <crpc/crpc_c.h>
+import "C"
+
+import (
+	"errors"
+	"sync"
+	"unsafe"
+)
+
+// ErrClientClosed is the error of a Client's methods after Close.
+var ErrClientClosed = errors.New("crpc: the client is closed")
+
+// Credentials hold the keys of a client. Create them with LoadKeyFile, ParseKeys or MakeInsecure.
+type Credentials struct {
+	handle *ownedHandle[C.crpc_credentials]
+}
+
+// LoadKeyFile reads a key file, such as one of `crpc keygen`.
+func LoadKeyFile(path string) (Credentials, error) {
+	return createCredentials(path, func(text *C.char, output **C.crpc_credentials) *C.crpc_error {
+		return C.crpc_credentials_load_file(text, output)
+	})
+}
+
+// ParseKeys takes the content of a key file, as from a secret store.
+func ParseKeys(keys string) (Credentials, error) {
+	return createCredentials(keys, func(text *C.char, output **C.crpc_credentials) *C.crpc_error {
+		return C.crpc_credentials_parse_text(text, output)
+	})
+}
+
+// MakeInsecure selects no authentication and no encryption.
+func MakeInsecure() (Credentials, error) {
+	return createCredentials("", func(_ *C.char, output **C.crpc_credentials) *C.crpc_error {
+		return C.crpc_credentials_make_insecure(output)
+	})
+}
+
+func createCredentials(argument string, create func(*C.char, **C.crpc_credentials) *C.crpc_error) (Credentials, error) {
+	var handle *C.crpc_credentials
+	if err := withCString(argument, func(text *C.char) *C.crpc_error { return create(text, &handle) }); err != nil {
+		return Credentials{}, err
+	}
+	return Credentials{ownHandle(handle, func(handle *C.crpc_credentials) { C.crpc_credentials_destroy(handle) })}, nil
+}
+
+// ClientOptions has the options of a Client. A zero value selects the library's default.
+type ClientOptions struct {
+	// ThreadCount is the number of network threads.
+	ThreadCount     uint
+	MaxMessageBytes uint
+	// BusyPoll lowers the latency, and occupies a core for each thread.
+	BusyPoll bool
+	DSCP     uint32
+	// Faults injects faults, such as "loss=0.01", into received datagrams. It is for tests.
+	Faults string
+}
+
+// A Client has the sockets and network threads that its sessions share. A process usually needs one.
+type Client struct {
+	// Guards handle, which is nil after Close.
+	mutex      sync.RWMutex
+	handle     *C.crpc_client
+	dispatcher *dispatcher
+}
+
+// NewClient opens the sockets and starts the threads.
+func NewClient(credentials Credentials, options ClientOptions) (*Client, error) {
+	var nativeOptions *C.crpc_client_options
+	if err := takeError(C.crpc_client_options_create(&nativeOptions)); err != nil {
+		return nil, err
+	}
+	defer C.crpc_client_options_destroy(nativeOptions)
+	if options.ThreadCount != 0 {
+		C.crpc_client_options_set_thread_count(nativeOptions, C.size_t(options.ThreadCount))
+	}
+	if options.MaxMessageBytes != 0 {
+		C.crpc_client_options_set_max_message_bytes(nativeOptions, C.size_t(options.MaxMessageBytes))
+	}
+	C.crpc_client_options_set_busy_poll(nativeOptions, C.bool(options.BusyPoll))
+	C.crpc_client_options_set_dscp(nativeOptions, C.uint32_t(options.DSCP))
+	err := withCString(options.Faults, func(faults *C.char) *C.crpc_error {
+		return C.crpc_client_options_set_faults(nativeOptions, faults)
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	var handle *C.crpc_client
+	defer credentials.handle.keepAlive()
+	if err := takeError(C.crpc_client_create(credentials.handle.getPointer(), nativeOptions, &handle)); err != nil {
+		return nil, err
+	}
+	dispatcher, err := startDispatcher()
+	if err != nil {
+		C.crpc_client_destroy(handle)
+		return nil, err
+	}
+	return &Client{handle: handle, dispatcher: dispatcher}, nil
+}
+
+// Close ends every current and later call with StatusClosed, and releases the threads and sockets.
+func (client *Client) Close() {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.handle != nil {
+		C.crpc_client_destroy(client.handle)
+		client.handle = nil
+		client.dispatcher.stop()
+	}
+}
+
+// SetCredentials replaces the keys, as in a rotation. Calls continue on their connections.
+func (client *Client) SetCredentials(credentials Credentials) error {
+	defer credentials.handle.keepAlive()
+	return client.withHandle(func(handle *C.crpc_client) error {
+		return takeError(C.crpc_client_set_credentials(handle, credentials.handle.getPointer()))
+	})
+}
+
+// FormatMetrics returns the client's metrics in the Prometheus text format.
+func (client *Client) FormatMetrics() (string, error) {
+	var text *C.char
+	err := client.withHandle(func(handle *C.crpc_client) error {
+		return takeError(C.crpc_client_format_metrics(handle, &text))
+	})
+	defer C.free(unsafe.Pointer(text))
+	return C.GoString(text), err
+}
+
+// GetStatistic returns one number of the client, such as "calls_succeeded" or "retransmissions".
+func (client *Client) GetStatistic(name string) (uint64, error) {
+	var value C.uint64_t
+	err := client.withHandle(func(handle *C.crpc_client) error {
+		return withCString(name, func(text *C.char) *C.crpc_error {
+			return C.crpc_client_get_statistic(handle, text, &value)
+		})
+	})
+	return uint64(value), err
+}
+
+func (client *Client) withHandle(function func(*C.crpc_client) error) error {
+	client.mutex.RLock()
+	defer client.mutex.RUnlock()
+	if client.handle == nil {
+		return ErrClientClosed
+	}
+	return function(client.handle)
+}
