@@ -1,4 +1,4 @@
-# Open: a connection expires while a lower MTU drops its datagrams
+# A connection expired while a lower MTU dropped its datagrams
 
 **Found by** the simulator: seed 940088733, one of a million. It fails on ab7837d too.
 
@@ -6,6 +6,9 @@
 
 **Cause,** from the trace. Only the small probes arrived, and their interval grew to 139 ms before the client had lowered its MTU. The large datagrams between them were lost, so the server forgot the connection.
 
-**Not tried.** Bounding the time between two small probes by the connection's validity period.
+The losses had raised the gap after an ack, and the first probe waited for a quarter of that gap, without the bound that the PTO has.
 
-**Test.** `KnownIssueSlowPath.LowerMtuDoesNotOutlastAShortIdleTimeout`, an expected failure.
+**Fix.** That wait is also at most an eighth of the `idle_timeout`. With this line alone, the seed passes on 5dc1139. Later changes gave the seed another history, and 200
+scripted variations of the scenario did not reach so long a gap.
+
+**Test.** `ProbeTest.LongAckGapDoesNotPostponeTheProbeThatKeepsTheConnectionAlive`.
