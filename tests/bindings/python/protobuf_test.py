@@ -65,7 +65,7 @@ def test_stub_uses_the_method_ids_of_cpp(generated: SimpleNamespace, session: cr
     assert getattr(shard, "__Private").method_id == crpc.derive_method_id("bank.v1.Shard/__Private")
 
 
-def test_method_with_the_id_of_another_is_unknown(
+def test_method_with_the_short_hash_of_another_is_unknown(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch, session: crpc.Session) -> None:
     text = 'syntax = "proto3"; package bank.v2; message M {} service Shard { rpc Read11211(M) returns (M); }'
     assert run_protoc(tmp_path, {"later.proto": text}).returncode == 0
@@ -73,7 +73,7 @@ def test_method_with_the_id_of_another_is_unknown(
     request = importlib.import_module("later_pb2").M()
     for caller in session, crpc.make_retrying_session(session):
         method = importlib.import_module("later_crpc").ShardClient(caller).Read11211
-        assert method.method_id == crpc.derive_method_id("bank.v1.Shard/Echo")
+        assert method.method_id != crpc.derive_method_id("bank.v1.Shard/Echo")
         for result in (method.call_blocking(request, timeout=LONG_TIMEOUT),
                        asyncio.run(method.call(request, timeout=LONG_TIMEOUT)),
                        method.start_call(request, timeout=LONG_TIMEOUT).wait_for_result_blocking()):
