@@ -117,22 +117,17 @@ std::optional<CallError> ShardResolver::explain_queue_timeout() const {
 
 ShardResolver::Verdict ShardResolver::judge_answer(std::uint64_t connection_id, const Call& call,
                                                    const Completion& answer, TimePoint now) {
-  const bool is_refused = answer.execution == Execution::kNotExecuted;
-  const bool is_unresolved =
-      answer.execution == Execution::kUnknown && answer.error_code == kUnresolvedErrorCode;
-  if (is_unresolved || (is_refused && (answer.error_code == kNotServingErrorCode ||
-                                       answer.status == Status::kServerDraining))) {
+  if (answer.execution != Execution::kNotExecuted) return Verdict::kReport;
+  if (answer.error_code == kNotServingErrorCode || answer.status == Status::kServerDraining) {
     Connection& connection = connections_.at(connection_id);
-    connection.state =
-        std::max(connection.state, is_unresolved ? ConnectionState::kDeposed : ConnectionState::kRefusing);
+    connection.state = std::max(connection.state, ConnectionState::kRefusing);
     connection.core->find_exchange()->set_admission_paused(true);
     connect_time_ = record_failure(now);
-    if (is_unresolved) return Verdict::kDropAnswer;
     set_refusal_reason(Status::kUnavailable, CallResult(answer).get_error_message());
     return call.is_completed ? Verdict::kReport : Verdict::kTakeCall;
   }
   // Each delay doubles the call's age, so an overloaded shard gets few repetitions, and none that is late.
-  const bool is_repeated = is_refused && answer.status == Status::kServerOverloaded && !call.is_completed &&
+  const bool is_repeated = answer.status == Status::kServerOverloaded && !call.is_completed &&
                            call.deadline - now > 3 * std::max(now - call.submit_time, kTickInterval) &&
                            retained_calls_.get_delayed_count() < kMaxDelayedCalls;
   return is_repeated ? Verdict::kTakeCall : Verdict::kReport;

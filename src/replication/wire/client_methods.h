@@ -32,9 +32,6 @@ inline constexpr MethodId kReleaseConnectionMethod = 0xFF13;
 /// whose epoch is not that of the connection. The message is the reason, which callers see. The client
 /// retires the connection and repeats the call.
 inline constexpr std::uint32_t kNotServingErrorCode = 0xFFFFFF01;
-/// The error code of an answer with Execution::kUnknown whose outcome only a resolution decides. The client
-/// does not acknowledge that answer, ends the connection and resolves all of its calls.
-inline constexpr std::uint32_t kUnresolvedErrorCode = 0xFFFFFF02;
 
 inline constexpr std::uint32_t kAllShards = UINT32_MAX;
 inline constexpr std::size_t kMaxCallsPerResolution = 4096;
