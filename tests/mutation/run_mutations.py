@@ -17,6 +17,7 @@ from pathlib import Path
 from consensus_mutations import CONSENSUS_MUTATIONS
 from mutations import MUTATIONS, Mutation
 from replica_mutations import REPLICA_MUTATIONS
+from sharded_mutations import SHARDED_MUTATIONS
 
 ROOT = Path(__file__).resolve().parents[2]
 SEEDS_PER_RUN = {"crpc-simulate": 250, "crpc-simulate-consensus": 2_500}
@@ -124,8 +125,8 @@ def check_mutation(directory: Path, mutation: Mutation) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="tests/mutation/run", description=__doc__)
-    mutations = MUTATIONS + CONSENSUS_MUTATIONS + REPLICA_MUTATIONS
-    groups = {"consensus": CONSENSUS_MUTATIONS, "replica": REPLICA_MUTATIONS}
+    mutations = MUTATIONS + CONSENSUS_MUTATIONS + REPLICA_MUTATIONS + SHARDED_MUTATIONS
+    groups = {"consensus": CONSENSUS_MUTATIONS, "replica": REPLICA_MUTATIONS, "sharded": SHARDED_MUTATIONS}
     parser.add_argument("--only", choices=list(groups) + [mutation.name for mutation in mutations],
                         help="the bug to seed, or those of one part of replication")
     selection = parser.parse_args().only

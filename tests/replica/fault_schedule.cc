@@ -126,8 +126,8 @@ void FaultSchedule::begin_fault(std::string_view name, const Node* node, Duratio
   });
 }
 
-void FaultSchedule::await_condition(std::function<bool()> condition, Duration timeout,
-                                    std::function<void()> task) {
+void FaultSchedule::await_condition(const std::function<bool()>& condition, Duration timeout,
+                                    const std::function<void()>& task) {
   if (timeout <= Duration::zero() || condition()) return task();
   ++active_count_;
   simulation_.schedule_task(milliseconds(2), [=, this] {

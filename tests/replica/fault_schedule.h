@@ -79,7 +79,8 @@ class FaultSchedule {
   void disturb_client();
   void restart_later(std::string_view name, Node& node);
   /// Keeps a fault active until `condition` holds or `timeout` passes, and then runs `task`.
-  void await_condition(std::function<bool()> condition, Duration timeout, std::function<void()> task);
+  void await_condition(const std::function<bool()>& condition, Duration timeout,
+                       const std::function<void()>& task);
 
   crpc::testing::Simulation& simulation_;
   BankCluster& cluster_;

@@ -105,10 +105,10 @@ class HistoryChecker {
     if (latest_call_ == nullptr || call.submit_time > latest_call_->submit_time) latest_call_ = &call;
   }
   void report(const CallRecord& call, std::string_view violation) {
-    std::string text = fmt::format("{} {} of client {} to shard {}, submitted at {} ns, {}",
-                                   call.operation.amount == 0 ? "query" : "command", call.operation.call_id,
-                                   call.client_index, call.shard_index,
-                                   call.submit_time.time_since_epoch().count(), violation);
+    std::string text =
+        fmt::format("{}: {} {} of client {} to shard {}, submitted at {} ns", violation,
+                    call.operation.amount == 0 ? "query" : "command", call.operation.call_id,
+                    call.client_index, call.shard_index, call.submit_time.time_since_epoch().count());
     for (const ObservedOutcome& outcome : call.completions)
       text += "; completion " + describe_outcome(outcome);
     for (const ObservedOutcome& outcome : call.resolutions)

@@ -54,7 +54,7 @@ TEST_F(HistoryCheckerTest, FindsLostCommand) {
 
 TEST_F(HistoryCheckerTest, FindsFalseRefusal) {
   set_error(1, Status::kUnavailable, Execution::kNotExecuted);
-  expect_violation(", was applied;");
+  expect_violation("was applied: command 2");
 }
 
 TEST_F(HistoryCheckerTest, FindsStaleQuery) {

@@ -136,35 +136,31 @@ TEST_F(ShardedTest, ClientThatAloneCannotReachThePrimaryRecoversWithThePath) {
 
 class MovedReplicasTest : public ShardedTest {
  protected:
-  /// Replaces every machine of the shard, and runs `run_client` after each.
-  void move_shard(std::uint32_t shard_index, const std::function<void()>& run_client) {
-    for (std::size_t index = 0; index < kReplicaCount; ++index) {
-      Node& old_node = get_machines().get_machine(shard_index, index).get_node();
-      get_machines().replace_machine(shard_index, index);
-      wait_until_healthy();
-      old_node.crash();
-      wait_until_healthy();
-      run_client();
-    }
+  void move_replica(std::size_t index) {
+    Node& old_node = get_machines().get_machine(0, index).get_node();
+    get_machines().replace_machine(0, index);
+    wait_until_healthy();
+    old_node.crash();
   }
 };
 
 TEST_F(MovedReplicasTest, ClientWithCallsOutlivesAllOfItsSeeds) {
   start_cluster();
   const Session session = connect_shard();
-  move_shard(0, [&] {
-    simulation_.run_for(5s);
+  move_replica(1);
+  move_replica(2);
+  for (int count = 0; count < 7; ++count) {
+    simulation_.run_for(1s);
     expect_success(submit_command(session));
-    simulation_.run_for(500ms);
-  });
-  get_primary().crash();
+  }
+  get_machines().get_machine(0, 0).get_node().crash();
   expect_success(submit_command(session));
 }
 
 TEST_F(MovedReplicasTest, IdleClientFindsMovedSeedShardThroughAnother) {
   start_cluster({.shard_count = 2});
   const Session session = connect_shard();
-  move_shard(0, [] {});
+  for (std::size_t index = 0; index < kReplicaCount; ++index) move_replica(index);
   expect_success(submit_command(session));
 }
 

@@ -94,23 +94,29 @@ INSTANTIATE_TEST_SUITE_P(
 TEST_F(ShardedTest, BacklogLeavesPromptlyAfterTheShardHasRefusedForLong) {
   simulation_.set_default_link({.latency = 1ms, .faults = {.loss = 0.03}});
   start_cluster();
-  std::vector<ShardedSession> sessions;
-  for (int count = 0; count < 40; ++count) {
-    sessions.emplace_back(simulation_.add_client().get_endpoint(), get_machines().get_seeds(), kBankService,
-                          ShardedSessionOptions{.shard_count = 1});
+  std::vector<ShardedSession> sessions(40);
+  for (ShardedSession& session : sessions) {
+    session = ShardedSession(simulation_.add_client().get_endpoint(), get_machines().get_seeds(),
+                             kBankService, ShardedSessionOptions{.shard_count = 1});
   }
   const std::vector<Node*> replicas = list_replicas();
-  for (Node* backup : {replicas[1], replicas[2]}) backup->pause();
-  simulation_.run_for(100ms);
-  for (const ShardedSession& session : sessions) {
-    for (int count = 0; count < 100; ++count) submit_command(session.get_shard(0), {.timeout = 20s}, 200);
-    simulation_.run_for(25ms);
+  // The backoff of the attempts alone is up to 50 ms.
+  int slow_round_count = 0;
+  for (Duration outage = 300ms; outage < 1200ms; outage += 20ms) {
+    for (Node* backup : {replicas[1], replicas[2]}) backup->pause();
+    simulation_.run_for(100ms);
+    const std::size_t first_index = calls_.size();
+    for (const ShardedSession& session : sessions) {
+      for (int count = 0; count < 20; ++count) submit_command(session.get_shard(0), {.timeout = 20s}, 200);
+    }
+    simulation_.run_for(outage);
+    for (Node* backup : {replicas[1], replicas[2]}) backup->resume();
+    const TimePoint resume_time = simulation_.get_time();
+    for (std::size_t index = first_index; index < calls_.size(); ++index)
+      ASSERT_EQ(wait_for_result(calls_[index].result).status, Status::kOk);
+    if (simulation_.get_time() - resume_time > 80ms) ++slow_round_count;
   }
-  simulation_.run_for(1s);
-  for (Node* backup : {replicas[1], replicas[2]}) backup->resume();
-  const TimePoint resume_time = simulation_.get_time();
-  for (const TrackedCall& call : calls_) expect_success(call);
-  EXPECT_LT((simulation_.get_time() - resume_time) / 1ms, 130);
+  EXPECT_LE(slow_round_count, 6) << "of 45 rounds";
 }
 
 }  // namespace

@@ -1,0 +1,31 @@
+"""The seeded bugs of a sharded session: opening, resolving and releasing a connection."""
+
+from mutations import Mutation
+from replica_mutations import expect_violation
+
+
+def expect_session_test_failure(name: str, test_name: str, original: str, replacement: str) -> Mutation:
+    return Mutation(name, test_name, original, replacement, program="sharded_test")
+
+
+SHARDED_MUTATIONS = [
+    expect_violation("repeat-without-resolution", "was applied again",
+                     "retained_calls_.add_unresolved_call(connection_id, call);",
+                     "if (!call.is_completed) return retained_calls_.add_repeated_call(call);"
+                     "retained_calls_.add_unresolved_call(connection_id, call);"),
+    expect_violation("calls-before-opening", "has no true outcome",
+                     "exchange->set_admission_paused(true);", ""),
+    expect_violation("outcome-of-another-call", "but the history gives|was applied|damaged response",
+                     "calls[index].sequence", "calls[calls.size() - 1 - index].sequence"),
+    expect_session_test_failure("release-before-resolution", "CommittedCallGetsItsResultFromTheNewPrimary",
+                                "retained_calls_.has_unresolved_calls(id)", "false"),
+    expect_session_test_failure("no-stall-detection", "CommittedCallGetsItsResultFromTheNewPrimary",
+                                "submit_time <= now - kTickInterval", "false"),
+    expect_session_test_failure("old-call-is-a-stall", "SlowPrimaryThatAnswersCausesNoWatch",
+                                "submit_time == previous_time", "true"),
+    expect_session_test_failure("no-refresh", "ClientWithCallsOutlivesAllOfItsSeeds",
+                                "locator_->refresh_location();", ""),
+    expect_session_test_failure("paused-flow-is-busy", "BacklogLeavesPromptlyAfterTheShardHasRefusedForLong",
+                                "peer_.queued_count == 0 || !exchange_.has_room()",
+                                "peer_.queued_count == 0"),
+]
