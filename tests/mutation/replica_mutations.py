@@ -51,7 +51,7 @@ REPLICA_MUTATIONS = [
                         "static_cast<std::uint8_t>(connection.is_fenced)", "std::uint8_t{0}"),
     # Apply and queries.
     expect_test_failure("query-without-barrier", "APrimaryThatWasCutOffAnswersNoStaleQuery",
-                        "groups_.front().barrier <= consensus_.get_confirmed_barrier()", "true"),
+                        "groups_.front().barrier > consensus_.get_confirmed_barrier()", "false"),
     expect_test_failure("bad-alloc-is-a-result", "AReplicaOutOfMemoryStopsAndTheCallGetsItsResult",
                         "function(operation_);",
                         'try { function(operation_); } catch (...) { throw Error("failed"); }'),

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "core/server/call_holder.h"
+#include "crpc/counter.h"
 #include "crpc/replication/configuration_store.h"
 #include "replication/service/entry_format.h"
 #include "util/prefetch.h"
@@ -47,7 +48,8 @@ class BatchRing {
 
   struct Slot {
     CallBatch* batch;
-    std::size_t record_bytes;
+    std::uint32_t record_bytes;
+    std::uint32_t call_count;
   };
 
   explicit BatchRing(std::shared_ptr<crpc::detail::AnswerSignal> answer_signal)
@@ -56,8 +58,10 @@ class BatchRing {
   // For the thread that runs the socket.
   std::uint64_t count_outstanding_batches() const { return submitted_count_ - reclaimed_count_; }
   /// Requires fewer than kCapacity outstanding batches.
-  void submit_batch(CallBatch& batch) {
-    slots_[submitted_count_ % kCapacity] = {&batch, batch.records.size()};
+  void submit_batch(CallBatch& batch, std::size_t call_count) {
+    slots_[submitted_count_ % kCapacity] = {&batch, static_cast<std::uint32_t>(batch.records.size()),
+                                            static_cast<std::uint32_t>(call_count)};
+    submitted_call_count_ += call_count;
     published_submitted_count_.store(++submitted_count_);
   }
   /// Returns true, once for each batch in order, if the log thread has given it back.
@@ -76,7 +80,8 @@ class BatchRing {
   const Slot* peek_slot() const {
     return taken_count_ == published_submitted_count_.load() ? nullptr : &slots_[taken_count_ % kCapacity];
   }
-  void take_slot() { ++taken_count_; }
+  void take_slot() { taken_call_count_ += slots_[taken_count_++ % kCapacity].call_count; }
+  std::uint64_t count_waiting_calls() const { return submitted_call_count_ - taken_call_count_; }
   /// Marks the oldest taken batch as finished. Returns true if it is the first since return_batches.
   bool finish_batch() {
     if (finished_count_++ != returned_count_) return false;
@@ -94,11 +99,13 @@ class BatchRing {
  private:
   const std::shared_ptr<crpc::detail::AnswerSignal> answer_signal_;
   std::uint64_t taken_count_ = 0;
+  std::uint64_t taken_call_count_ = 0;
   std::uint64_t finished_count_ = 0;
   std::uint64_t returned_count_ = 0;
   alignas(64) std::uint64_t submitted_count_ = 0;
   std::uint64_t reclaimed_count_ = 0;
   alignas(64) std::atomic<std::uint64_t> published_submitted_count_{0};
+  Counter submitted_call_count_;
   alignas(64) std::atomic<std::uint64_t> published_finished_count_{0};
   alignas(64) std::array<Slot, kCapacity> slots_{};
 };

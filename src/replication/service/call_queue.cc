@@ -10,6 +10,10 @@ namespace {
 
 /// A batch of this size takes no further call, and a free batch keeps no more storage.
 constexpr std::size_t kFullBatchBytes = std::size_t{32} << 10;
+/// The log thread sends no heartbeat while it applies a batch.
+constexpr std::size_t kFullBatchCalls = 64;
+/// A queued command cannot be refused any more, so a call needs this many times the backlog.
+constexpr int kBacklogFactor = 4;
 constexpr std::size_t kMaxFreeBatches = 64;
 constexpr std::size_t kExpectedResultBytes = 16;
 /// The rest of the ring is for the reserved methods, which overload must not shed.
@@ -103,6 +107,11 @@ inline bool CallQueue::run_prepare(ServerCall& call, const ReplicatedMethod& met
 
 void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& method) {
   if (!admit_call(call, kMaxOperationBatches)) return;
+  if (const Duration backlog = context_.serving.get_backlog();
+      backlog != Duration::zero() && kBacklogFactor * backlog > call.get_remaining_time()) [[unlikely]] {
+    return call.refuse("the log thread's backlog exceeds a quarter of the call's remaining time",
+                       Status::kServerOverloaded);
+  }
   const auto [connection_id, sequence] = socket_.get_call_id();
   const Binding& binding = find_binding(connection_id);
   if (binding.handle != kNoConnection && binding.period != context_.serving.get_period()) [[unlikely]] {
@@ -193,7 +202,8 @@ void CallQueue::submit_record(ServerCall& call, CallKind kind, RecordKind record
 inline void CallQueue::hold_call(ServerCall& call, QueuedCall queued_call) noexcept {
   queued_call.id = socket_.hold_call(call);
   open_batch_->calls.push_back(queued_call);
-  if (open_batch_->records.size() + open_batch_->queries.size() >= kFullBatchBytes) [[unlikely]]
+  if (open_batch_->records.size() + open_batch_->queries.size() >= kFullBatchBytes ||
+      open_batch_->calls.size() == kFullBatchCalls) [[unlikely]]
     finish_batch();
 }
 
@@ -203,7 +213,8 @@ void CallQueue::finish_batch() {
   cached_connection_id_.reset();
   open_batch_->expected_result_bytes =
       std::min(open_batch_->results.capacity(), open_batch_->calls.size() * kExpectedResultBytes);
-  ring_.submit_batch(*submitted_batches_.emplace_back(std::move(open_batch_)));
+  SocketBatch& batch = *submitted_batches_.emplace_back(std::move(open_batch_));
+  ring_.submit_batch(batch, batch.calls.size());
   if (!context_.gather_signal.is_raised()) context_.gather_signal.raise_signal();
 }
 

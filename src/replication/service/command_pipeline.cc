@@ -18,8 +18,6 @@ constexpr std::size_t kMaxRetainedResultBytes = 4 * kFullEntryBytes;
 /// StateMachine::prefetch_operation runs this far ahead. At the time of the append it would be too early for
 /// the TLB.
 constexpr std::size_t kPrefetchDistanceBytes = 512;
-/// Heartbeats wait for the end of a turn.
-constexpr std::size_t kMaxAppliedBytesPerTurn = std::size_t{256} << 10;
 
 }  // namespace
 
@@ -44,7 +42,9 @@ bool CommandPipeline::begin_period() {
 void CommandPipeline::stop_serving() {
   period_ = kNotServing;
   serving_.set_period(kNotServing);
+  serving_.set_backlog({});
   groups_.clear();
+  call_count_ = 0;
   abandon_batches(BatchOutcome::kUndecided);
 }
 
@@ -56,52 +56,68 @@ void CommandPipeline::refuse_batches() {
   }
 }
 
-TimePoint CommandPipeline::get_gather_time() const {
-  if (!has_waiting_batches() || !consensus_.can_append()) return TimePoint::max();
-  return groups_.empty() ? idle_gather_time_ : groups_.back().gather_time + kGatherInterval;
+void CommandPipeline::publish_backlog() {
+  std::size_t call_count = call_count_;
+  if (gather_signal_.is_raised()) {
+    for (const BatchRing* ring : rings_) call_count += ring->count_waiting_calls();
+  }
+  serving_.set_backlog(speed_.estimate_time(call_count));
 }
 
-std::size_t CommandPipeline::take_batches() {
+TimePoint CommandPipeline::get_gather_time() const {
+  if (!has_waiting_batches() || !consensus_.can_append()) return TimePoint::max();
+  return groups_.empty() ? idle_gather_time_ : busy_gather_time_;
+}
+
+CommandPipeline::GroupSize CommandPipeline::take_batches() {
   gather_signal_.clear_signal();
   for (const BatchRing* ring : rings_) ring->prefetch_slot();
-  std::size_t record_bytes = 0;
-  for (; taken_local_count_ < local_batches_.size() && record_bytes < kFullEntryBytes; ++taken_local_count_) {
+  GroupSize size;
+  const std::size_t full_call_count = speed_.get_full_call_count();
+  const auto is_full = [&] {
+    return size.is_full = size.record_bytes >= kFullEntryBytes || size.call_count >= full_call_count;
+  };
+  for (; taken_local_count_ < local_batches_.size() && !is_full(); ++taken_local_count_) {
     taken_batches_.push_back({&local_batches_[taken_local_count_], nullptr});
-    record_bytes += taken_batches_.back().batch->records.size();
+    size.record_bytes += taken_batches_.back().batch->records.size();
+    ++size.call_count;
   }
   for (std::size_t ring_count = 0; ring_count < rings_.size(); ++ring_count) {
     BatchRing& ring = *rings_[next_ring_index_];
     next_ring_index_ = (next_ring_index_ + 1) % rings_.size();
     while (const BatchRing::Slot* slot = ring.peek_slot()) {
-      if (record_bytes >= kFullEntryBytes) {
+      if (is_full()) {
         gather_signal_.raise_signal();
-        return record_bytes;
+        return size;
       }
       ring.take_slot();
       taken_batches_.push_back({slot->batch, &ring});
-      record_bytes += slot->record_bytes;
+      size.record_bytes += slot->record_bytes;
+      size.call_count += slot->call_count;
       crpc::detail::prefetch_for_read(slot->batch, 1);
       crpc::detail::prefetch_for_write(&slot->batch->results, 1);
     }
   }
-  return record_bytes;
+  return size;
 }
 
-bool CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
-  if (now < get_gather_time()) return false;
+std::size_t CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
+  if (now < get_gather_time()) return 0;
   const std::size_t first_index = taken_batches_.size();
-  const std::size_t record_bytes = take_batches();
+  const auto [record_bytes, call_count, is_full] = take_batches();
   const std::size_t batch_count = taken_batches_.size() - first_index;
-  if (batch_count == 0) return false;
+  if (batch_count == 0) return 0;
+  busy_gather_time_ = is_full ? now : now + kGatherInterval;
   idle_gather_time_ =
-      now + std::min(kGatherInterval, kGatherDelayPerBatch * static_cast<Duration::rep>(batch_count - 1));
+      std::min(busy_gather_time_, now + kGatherDelayPerBatch * static_cast<Duration::rep>(batch_count - 1));
   const auto first_batch = taken_batches_.end() - static_cast<std::ptrdiff_t>(batch_count);
   for (auto taken = first_batch; taken != taken_batches_.end(); ++taken) {
     for (const ByteBuffer* bytes : {&taken->batch->records, &taken->batch->queries})
       crpc::detail::prefetch_for_read(bytes->data(), std::min(bytes->size(), kMaxPrefetchedBytes));
   }
-  Group& group =
-      groups_.emplace_back(Group{.batch_count = batch_count, .gather_time = now, .wall_time = wall_time});
+  Group& group = groups_.emplace_back(Group{
+      .batch_count = batch_count, .call_count = call_count, .gather_time = now, .wall_time = wall_time});
+  call_count_ += call_count;
   if (record_bytes == 0) {
     group.barrier = consensus_.start_barrier();
   } else {
@@ -115,33 +131,33 @@ bool CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
     }
     group.index = consensus_.append_entry(std::move(entry));
   }
-  return true;
+  return record_bytes;
 }
 
 bool CommandPipeline::apply_entries(TimePoint now) {
-  for (std::size_t applied_bytes = 0; applied_bytes < kMaxAppliedBytesPerTurn;) {
-    while (!groups_.empty() && groups_.front().index == 0 &&
-           groups_.front().barrier <= consensus_.get_confirmed_barrier())
+  for (time_ = now; time_ < now + kMaxApplyTime;) {
+    // Later entries wait behind queries, whose barrier the same acknowledgements confirm.
+    if (!groups_.empty() && groups_.front().index == 0) {
+      if (groups_.front().barrier > consensus_.get_confirmed_barrier()) return false;
       finish_group({});
-    const std::optional<CommittedEntry> committed = consensus_.take_committed_entry();
-    if (!committed) return false;
-    applied_bytes += committed->entry.payload.bytes.size();
-    if (!committed->entry.payload.bytes.empty()) apply_entry(*committed, now);
+    } else if (const std::optional<CommittedEntry> committed = consensus_.take_committed_entry()) {
+      if (!committed->entry.payload.bytes.empty()) apply_entry(*committed);
+    } else {
+      return false;
+    }
   }
   return true;
 }
 
-void CommandPipeline::apply_entry(const CommittedEntry& committed, TimePoint now) {
+void CommandPipeline::apply_entry(const CommittedEntry& committed) {
   const LogTime previous_time = state_.get_time();
   const ByteView records = state_.begin_entry(committed.entry.payload.bytes);
-  const auto group = std::ranges::find_if(groups_, [](const Group& other) { return other.index != 0; });
-  if (group != groups_.end() && group->index == committed.index && committed.entry.epoch == epoch_) {
-    statistics_.commit_latency.record_duration(now - group->gather_time);
-    // The commit of a later entry confirms a barrier too.
-    while (groups_.front().index == 0) finish_group({});
+  if (!groups_.empty() && groups_.front().index == committed.index && committed.entry.epoch == epoch_) {
+    statistics_.commit_latency.record_duration(time_ - groups_.front().gather_time);
     finish_group(records);
   } else {
     apply_without_calls(records);
+    time_ = clock_.get_time();
   }
   checksums_.record_entry(committed.index, previous_time, state_);
 }
@@ -159,6 +175,7 @@ void CommandPipeline::apply_without_calls(ByteView records) {
 void CommandPipeline::finish_group(ByteView records) {
   const Group group = groups_.front();
   groups_.pop_front();
+  call_count_ -= group.call_count;
   FieldReader fields(records);
   FieldReader upcoming(records);
   std::size_t prefetched_count = 0;
@@ -183,6 +200,8 @@ void CommandPipeline::finish_group(ByteView records) {
     finish_oldest_batch(BatchOutcome::kApplied);
   }
   return_batches();
+  const TimePoint start_time = std::exchange(time_, clock_.get_time());
+  speed_.record_group(group.call_count, time_ - start_time);
 }
 
 void CommandPipeline::abandon_batches(BatchOutcome outcome) {

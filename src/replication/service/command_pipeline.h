@@ -4,7 +4,9 @@
 #include <functional>
 #include <vector>
 
+#include "crpc/endpoint.h"
 #include "replication/consensus/consensus.h"
+#include "replication/service/apply_speed.h"
 #include "replication/service/checksum_history.h"
 #include "replication/service/replicated_state.h"
 #include "replication/service/serving_state.h"
@@ -19,10 +21,11 @@ class CommandPipeline {
   using BatchCallback = std::function<void(const CallBatch&)>;
 
   /// The arguments outlive this object.
-  CommandPipeline(Consensus& consensus, ReplicatedState& state, ChecksumHistory& checksums,
-                  ServingState& serving, crpc::detail::AnswerSignal& gather_signal,
-                  ReplicaStatistics& statistics)
-      : consensus_(consensus),
+  CommandPipeline(const Endpoint& clock, Consensus& consensus, ReplicatedState& state,
+                  ChecksumHistory& checksums, ServingState& serving,
+                  crpc::detail::AnswerSignal& gather_signal, ReplicaStatistics& statistics)
+      : clock_(clock),
+        consensus_(consensus),
         state_(state),
         checksums_(checksums),
         serving_(serving),
@@ -43,8 +46,10 @@ class CommandPipeline {
   /// Applies committed entries and runs confirmed queries. Returns true if it stopped early, to keep the turn
   /// short. Throws as ReplicatedState::apply_records.
   bool apply_entries(TimePoint now);
-  /// Passes the waiting batches to consensus if they are due. Returns whether it did.
-  bool gather_batches(TimePoint now, LogTime wall_time);
+  /// Passes the waiting batches to consensus if they are due. Returns the size of their records.
+  std::size_t gather_batches(TimePoint now, LogTime wall_time);
+  /// Lets the sockets refuse the calls that would be late.
+  void publish_backlog();
   /// Returns when gather_batches has work without a further event.
   TimePoint get_gather_time() const;
   /// Returns the waiting batches of a replica that does not serve.
@@ -63,19 +68,26 @@ class CommandPipeline {
   /// queries.
   struct Group {
     std::size_t batch_count = 0;
+    std::size_t call_count = 0;
     LogIndex index = 0;
     BarrierId barrier = 0;
     TimePoint gather_time;
     LogTime wall_time;
   };
 
+  struct GroupSize {
+    std::size_t record_bytes = 0;
+    std::size_t call_count = 0;
+    /// Further batches are waiting.
+    bool is_full = false;
+  };
+
   bool has_waiting_batches() const {
     return gather_signal_.is_raised() || local_batches_.size() > taken_local_count_;
   }
-  /// Moves waiting batches to `taken_batches_` until they fill an entry, and returns the size of their
-  /// records.
-  std::size_t take_batches();
-  void apply_entry(const CommittedEntry& committed, TimePoint now);
+  /// Moves waiting batches to `taken_batches_` until they fill an entry.
+  GroupSize take_batches();
+  void apply_entry(const CommittedEntry& committed);
   void apply_without_calls(ByteView records);
   /// `records` are those of the oldest group's entry.
   void finish_group(ByteView records);
@@ -83,6 +95,7 @@ class CommandPipeline {
   void finish_oldest_batch(BatchOutcome outcome);
   void return_batches();
 
+  const Endpoint& clock_;
   Consensus& consensus_;
   ReplicatedState& state_;
   ChecksumHistory& checksums_;
@@ -97,8 +110,14 @@ class CommandPipeline {
   std::size_t taken_local_count_ = 0;
   std::deque<TakenBatch> taken_batches_;
   std::deque<Group> groups_;
-  /// When the next group is due if none is in flight.
+  /// Of `groups_`.
+  std::size_t call_count_ = 0;
+  /// When the next group is due, while another is in flight and otherwise.
+  TimePoint busy_gather_time_;
   TimePoint idle_gather_time_;
+  ApplySpeed speed_;
+  /// The last reading of the clock in apply_entries.
+  TimePoint time_;
   /// The rings that have finished batches and were not signalled yet.
   std::vector<BatchRing*> finished_rings_;
   /// The state machine writes here, where no store misses the cache.

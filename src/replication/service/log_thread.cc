@@ -7,6 +7,12 @@
 #include "util/exception_text.h"
 
 namespace crpc::replication::detail {
+namespace {
+
+/// A larger entry is a transfer.
+constexpr std::size_t kMaxSmallEntryBytes = 1024;
+
+}  // namespace
 
 LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
                      const ShardAssignment& assignment, ReplicaHost& host)
@@ -41,7 +47,7 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
                                   .max_log_bytes = options.max_log_bytes,
                                   .checkpoint_log_bytes = options.max_log_bytes / 2},
                  static_cast<ConsensusHost&>(*this), storage_.get(), endpoint_.get_time()),
-      pipeline_(*consensus_, state_, checksums_, serving_, gather_signal_, statistics_),
+      pipeline_(endpoint_, *consensus_, state_, checksums_, serving_, gather_signal_, statistics_),
       expiry_(options.resolution_timeout, options.election_timeout),
       monitor_(assignment.address, *consensus_, checksums_, serving_, peers_, make_warning_callback()),
       shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,
@@ -73,7 +79,12 @@ void LogThread::leave_shard(const std::string& reason) {
 }
 
 std::function<void()> LogThread::make_wake_callback() {
-  return [this, mailbox = mailbox_] { mailbox->post_task([this] { run_turn(); }); };
+  return [this, mailbox = mailbox_] {
+    // Several long turns in one poll would keep the endpoint from receiving.
+    mailbox->post_task([this] {
+      if (turn_time_ != TimePoint{}) run_turn();
+    });
+  };
 }
 
 std::function<void(const std::string&)> LogThread::make_warning_callback() {
@@ -93,6 +104,7 @@ void LogThread::schedule_turn(TimePoint time) {
 
 void LogThread::run_turn() {
   if (!is_started_) return;
+  if (std::exchange(is_sending_entry_, false)) return request_turn();
   const TimePoint now = endpoint_.get_time();
   if (!has_failed()) {
     try {
@@ -126,7 +138,8 @@ TimePoint LogThread::advance_log(TimePoint now) {
   if (!snapshots_.is_state_lent && pipeline_.is_serving()) {
     if (ByteBuffer records = expiry_.take_due_records(state_, now); !records.empty())
       pipeline_.submit_records(std::move(records), {});
-    pipeline_.gather_batches(now, host_.get_wall_time());
+    is_sending_entry_ = pipeline_.gather_batches(now, host_.get_wall_time()) > kMaxSmallEntryBytes;
+    pipeline_.publish_backlog();
     next_time = std::min(next_time, pipeline_.get_gather_time());
   }
   monitor_.poll(now);

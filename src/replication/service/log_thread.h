@@ -120,6 +120,8 @@ class LogThread final : private ConsensusHost {
   /// That of the earliest scheduled turn.
   TimePoint turn_time_ = TimePoint::max();
   bool is_started_ = false;
+  /// A poll sends a transfer to only one peer, so the next turn waits one poll for the other backup.
+  bool is_sending_entry_ = false;
   std::string failure_;
   std::atomic<bool> can_be_spared_{false};
 };

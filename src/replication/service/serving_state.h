@@ -17,6 +17,13 @@ class ServingState {
   ServingPeriod get_period() const { return period_.load(std::memory_order_relaxed); }
   void set_period(ServingPeriod period) { period_.store(period, std::memory_order_relaxed); }
 
+  /// How long the log thread needs for the calls that it has not applied, or zero if that is negligible.
+  Duration get_backlog() const { return backlog_.load(std::memory_order_relaxed); }
+  void set_backlog(Duration backlog) {
+    if (backlog < std::chrono::microseconds(500)) backlog = Duration::zero();
+    if (backlog != get_backlog()) backlog_.store(backlog, std::memory_order_relaxed);
+  }
+
   /// Counts a connection that has sent a call, unless its `counted_round` shows that it is included.
   void count_active_connection(std::uint64_t& counted_round) {
     const std::uint64_t round = round_.load(std::memory_order_relaxed);
@@ -49,6 +56,7 @@ class ServingState {
 
  private:
   alignas(64) std::atomic<ServingPeriod> period_{kNotServing};
+  std::atomic<Duration> backlog_{};
   std::atomic<std::uint64_t> round_{1};
   alignas(64) std::atomic<std::uint64_t> active_connection_count_{0};
   mutable std::mutex mutex_;

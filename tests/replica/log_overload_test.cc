@@ -1,0 +1,75 @@
+// A shard whose log thread is the bottleneck.
+
+#include "replica/shard_fixture.h"
+
+namespace crpc::replication::test {
+namespace {
+
+struct OverloadCase {
+  Duration command_time;
+  /// The offered load, as a multiple of the capacity.
+  double load;
+  Duration timeout;
+};
+
+void PrintTo(const OverloadCase& value, std::ostream* output) {
+  *output << value.command_time / 1us << " us, load " << value.load << ", timeout " << value.timeout / 1ms
+          << " ms";
+}
+
+class LogOverloadTest : public ShardFixture, public ::testing::WithParamInterface<OverloadCase> {};
+
+TEST_P(LogOverloadTest, TheShardKeepsItsPrimaryAndItsGoodput) {
+  constexpr Duration kRunTime = 2s;
+  constexpr std::size_t kClientCount = 10;
+  constexpr int kBurstSize = 16;
+  const Duration command_time = GetParam().command_time;
+  const double load = GetParam().load;
+  const Duration timeout = GetParam().timeout;
+  configure_replica = [this, command_time](ListReplica& application) {
+    application.machine.command_hook = [this, command_time](Operation&) {
+      for (std::size_t index = 0; index < kReplicaCount; ++index) {
+        if (Endpoint::get_current() == &get_node(index).get_endpoint(1))
+          get_node(index).consume_cpu_time(command_time, 1);
+      }
+      return true;
+    };
+  };
+  start_shard();
+  std::vector<Session> sessions;
+  for (std::size_t index = 0; index < kClientCount; ++index) {
+    const ShardedSessionOptions session_options{.session = {.slot_count = 1024}};
+    sessions.push_back(
+        ShardedSession(simulation.add_client().get_endpoint(), cluster->get_seeds(), "list", session_options)
+            .get_shard(0));
+  }
+  const auto counts = std::make_shared<std::map<Execution, double>>();
+  const auto burst_interval = std::chrono::duration_cast<Duration>(kBurstSize * command_time / load);
+  const std::int64_t burst_count = kRunTime / burst_interval;
+  for (std::int64_t burst = 0; burst < burst_count; ++burst) {
+    for (int index = 0; index < kBurstSize; ++index) {
+      sessions[burst % kClientCount].call(
+          kAppendMethod, as_bytes("x"), {.timeout = timeout},
+          [counts](const CallResult& result) { ++(*counts)[result.execution]; });
+    }
+    simulation.run_for(burst_interval);
+  }
+  const double capacity = static_cast<double>(kRunTime / command_time);
+  const double goodput = (*counts)[Execution::kExecuted] / capacity;
+  simulation.run_for(timeout);
+  const double unknown_share = (*counts)[Execution::kUnknown] / static_cast<double>(burst_count * kBurstSize);
+  EXPECT_GT(goodput, 0.8 * std::min(load, 1.0));
+  EXPECT_LT(unknown_share, 0.01);
+  if (load < 1) {
+    EXPECT_EQ((*counts)[Execution::kNotExecuted], 0);
+  }
+  EXPECT_EQ(get_replica(0).get_status().epoch, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, LogOverloadTest,
+                         ::testing::Values(OverloadCase{20us, 0.9, 20ms}, OverloadCase{20us, 2, 20ms},
+                                           OverloadCase{20us, 2, 200ms}, OverloadCase{20us, 3, 1s},
+                                           OverloadCase{100us, 10, 100ms}, OverloadCase{100us, 5, 1s}));
+
+}  // namespace
+}  // namespace crpc::replication::test
