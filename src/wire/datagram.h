@@ -93,6 +93,7 @@ enum class NoticeReason : std::uint8_t {
   kWrongService,  ///< The HELLO expects another service name than the server's.
   kUseOtherKey,   ///< The key of this notice is the first of the HELLO's list that the server has.
   kRetry,  ///< The HELLO may be a replay, or is too short. `value` is the retry token for the next one.
+  kBusy,   ///< Other key exchanges have displaced this one. `value` is a retry token.
 };
 
 /// An answer to a HELLO that creates no connection. Its layout is the same in every protocol version.

@@ -82,13 +82,6 @@ TEST_F(HandlerTest, AbortIsResolvedAtOnceAsUnknown) {
   EXPECT_EQ(get_server_statistics().handlers_failed, 1U);
 }
 
-TEST(FailureDecodingTest, AbortOfAServerWithoutThatStatusIsUnknown) {
-  const detail::FailureHeader legacy_header{Status::kHandlerError, Execution::kExecuted, 0};
-  for (const char* message : {"handler threw: a", "the handler dropped the call without answering it"})
-    EXPECT_EQ(detail::decode_failure(legacy_header, message).execution, Execution::kUnknown);
-  EXPECT_EQ(detail::decode_failure(legacy_header, "insufficient funds").execution, Execution::kExecuted);
-}
-
 TEST_F(HandlerTest, RefuseReportsNotExecuted) {
   EXPECT_THAT(run_handler([](ServerCall call) { call.refuse("not primary"); }),
               match_refusal(Status::kUnavailable, "not primary"));

@@ -140,6 +140,61 @@ TEST_F(FloodTest, ClientEvictedBeforeConfirmationReconnectsWithoutError) {
   EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
 }
 
+// The simulation does not charge a key exchange, so the first WELCOME of a connection bears its cost.
+class HandshakeStormTest : public FloodTest {
+ public:
+  static constexpr std::uint32_t kConnectionCount = 3000;
+
+  HandshakeStormTest() {
+    start_nodes({.hardware = {.cpu_per_datagram = 4us}});
+    connect_session();
+    drop_filter = [this, ids = std::set<std::uint64_t>()](const RecordedDatagram& datagram) mutable {
+      if (datagram.get_type() == DatagramType::kWelcome &&
+          ids.insert(parse_control<detail::Welcome>(datagram).connection_id).second)
+        server->consume_cpu_time(150us, 0);
+      return false;
+    };
+    for (std::uint32_t index = 0; index < kConnectionCount; ++index) {
+      if (index % 100 == 0) storm_client = &add_client();
+      sessions.push_back(storm_client->open_session(*server, {.connection_index = index}));
+    }
+  }
+
+  void submit_storm_call(std::size_t index, Duration timeout) {
+    sessions[index].call(kEcho, ByteView(), {.timeout = timeout},
+                         [this](const CallResult& result) { success_count += result.is_ok() ? 1 : 0; });
+  }
+
+  testing::Node* storm_client = nullptr;
+  std::vector<Session> sessions;
+  std::size_t success_count = 0;
+};
+
+TEST_F(HandshakeStormTest, ConnectedClientIsServedWhileThousandsConnect) {
+  for (std::size_t index = 0; index < kConnectionCount; ++index) submit_storm_call(index, 3s);
+  const TimePoint end_time = simulation.get_time() + 3s;
+  // The first HELLOs and their retransmissions fill the socket.
+  simulation.run_for(200ms);
+  while (success_count < kConnectionCount && simulation.get_time() < end_time) {
+    ASSERT_THAT(run_call(kEcho, "a", {.timeout = 5ms}), HasResponse("a"));
+    simulation.run_for(1ms);
+  }
+  EXPECT_EQ(success_count, kConnectionCount);
+  EXPECT_EQ(count_key_exchanges(), kConnectionCount + 1);
+}
+
+TEST_F(HandshakeStormTest, ClientsThatAbandonTheirHandshakesAllConnect) {
+  for (int round = 0; round < 6; ++round) {
+    success_count = 0;
+    for (std::size_t index = 0; index < kConnectionCount; ++index) {
+      submit_storm_call(index, 5ms);
+      simulation.run_for(50us);
+    }
+  }
+  simulation.run_for(5ms);
+  EXPECT_GE(success_count, kConnectionCount);
+}
+
 TEST_F(FloodTest, LoopbackServerServesNewClientsDuringFlood) {
   start_nodes();
   std::vector<std::string> hellos;

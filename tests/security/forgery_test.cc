@@ -198,7 +198,7 @@ TEST_F(ForgeryTest, ForgedNoticesAndInsecureWelcomeFailNoCall) {
       seal_control(welcome, Credentials::make_insecure(), parse_parameters<detail::Welcome>(datagram));
   expect_rejection(datagram);
   const auto deliver_notices = [&] {
-    for (std::uint8_t reason = 0; reason <= 9; ++reason) {
+    for (std::uint8_t reason = 0; reason <= 10; ++reason) {
       for (const detail::KeyId id : {key_id, detail::kInsecureKeyId}) {
         const detail::Notice notice{{DatagramType::kNotice, id},
                                     welcome.handshake,

@@ -27,7 +27,7 @@ local VALUE_NAMES = {
   frame_type = FRAME_NAMES,
   purpose = enumerate_names("connect probe_route query_incarnation inspect"),
   notice_reason = enumerate_names([[1 incarnation draining connection_limit version key_not_accepted route_alive
-    wrong_service use_other_key retry]]),
+    wrong_service use_other_key retry busy]]),
   parameter_type = enumerate_names("1 key_exchange key_ids service_name retry_token"),
   refusal_reason = enumerate_names([[1 unknown_method deadline_expired cancelled request_too_large
     memory_limit deferred_call_limit draining key_retired overloaded handler_backlog transfer_backlog

@@ -54,7 +54,7 @@ Completion describe_refusal(const Call& call, const Refusal& refusal) {
 Completion describe_failure(ByteView payload) {
   const ByteView message = payload.subspan(sizeof(FailureHeader));
   const FailureHeader& header = *read_layout<FailureHeader>(payload);
-  const FailureHeader failure = decode_failure(header, as_text(message));
+  const FailureHeader failure = decode_failure(header);
   return {.status = failure.status,
           .execution = failure.execution,
           .payload = message,

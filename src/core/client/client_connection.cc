@@ -138,9 +138,10 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     return;
   }
   if (state_ == State::kConnecting) {
-    if (notice.reason == NoticeReason::kRetry || notice.reason == NoticeReason::kUseOtherKey)
+    // These reasons ask for another HELLO, which meets the same queue.
+    if (notice.reason >= NoticeReason::kUseOtherKey && handshake_.has_unanswered_hello())
       peer_.answer_delay.record_answer(now - handshake_.get_first_hello_time(), now);
-    const std::optional<CallError> error = handshake_.handle_notice(notice);
+    const std::optional<CallError> error = handshake_.handle_notice(notice, now);
     peer_.key_id = handshake_.get_key_id();
     if (!error) return;
     // Behind a load balancer or a name, another server may be ready for the calls.

@@ -75,8 +75,7 @@ void ClientConnection::follow_route_change() {
 bool ClientConnection::report_route_failure(bool is_definite, TimePoint now) {
   RouteSelector& routes = peer_.routes;
   if (routes.get_route() != handshake_.get_route()) return true;
-  send_route_probes(context_, routes.record_failure(is_definite, link_ ? link_->incarnation : 0, now), peer_,
-                    handshake_.get_key_id());
+  send_route_probes(context_, routes.record_failure(is_definite, link_ ? link_->incarnation : 0, now), peer_);
   return detect_route_change();
 }
 
@@ -167,8 +166,7 @@ void ClientConnection::compare_source_ports(TimePoint now) {
     }
   } else if (is_current) {
     const Duration timeout = std::max(kMinTrialDuration, 2 * link_->recovery.get_probe_timeout());
-    send_route_probes(context_, port_comparison_->start_due_trial(route, timeout, now), peer_,
-                      handshake_.get_key_id());
+    send_route_probes(context_, port_comparison_->start_due_trial(route, timeout, now), peer_);
   }
   is_comparing_ports_ = port_comparison_->has_trial();
 }
@@ -181,8 +179,7 @@ void ClientConnection::search_own_server(TimePoint now) {
     move_to_route(answer->route, now);
     own_search_.reset();
   } else if (own_search_->is_round_due(now)) {
-    send_route_probes(context_, own_search_->start_round(handshake_.get_route(), {}, now), peer_,
-                      handshake_.get_key_id());
+    send_route_probes(context_, own_search_->start_round(handshake_.get_route(), {}, now), peer_);
   }
 }
 

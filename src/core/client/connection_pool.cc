@@ -330,9 +330,7 @@ void ConnectionPool::run_peer_timers(TimePoint now) {
     if (!id) break;
     Peer& peer = *find_peer(*id);
     peer_timers_.move_timer(*id, peer.timer_time, TimePoint::max());
-    send_route_probes(context_, peer.routes.run_timer(now), peer,
-                      peer.connection != nullptr ? peer.connection->get_handshake().get_key_id()
-                                                 : context_.key_ring.get_key_ids().front());
+    send_route_probes(context_, peer.routes.run_timer(now), peer);
     update_route(peer, now);
   }
 }

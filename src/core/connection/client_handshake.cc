@@ -12,6 +12,14 @@ constexpr std::uint32_t kMaxBackoffExponent = 4;
 constexpr std::uint32_t kMaxEvictionExponent = 7;
 /// Enough for another key and a retry token. Further requests, as from servers that disagree, back off.
 constexpr std::uint8_t kMaxImmediateRetryCount = 4;
+/// At this interval, 100,000 waiting clients take about half of a server thread.
+constexpr Duration kMaxBusyBackoff = std::chrono::seconds(1);
+
+/// Returns `key_id` if the client offers it, and otherwise its first key.
+KeyId select_offered_key(const KeyRing& key_ring, KeyId key_id) {
+  const std::span<const KeyId> key_ids = key_ring.get_offered_key_ids();
+  return std::ranges::count(key_ids, key_id) > 0 ? key_id : key_ids.front();
+}
 
 /// Adds the offered keys to `parameters`.
 void send_hello_datagram(CoreContext& context, const HandshakeId& id, KeyId key_id, const Route& route,
@@ -31,8 +39,8 @@ void send_hello_datagram(CoreContext& context, const HandshakeId& id, KeyId key_
 
 }  // namespace
 
-void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes, const Peer& peer,
-                       KeyId key_id) {
+void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes, const Peer& peer) {
+  const KeyId key_id = select_offered_key(context.key_ring, peer.key_id);
   for (const RouteProbe& probe : probes) {
     send_hello_datagram(context, {peer.id, probe.nonce}, key_id, probe.route, HelloPurpose::kProbeRoute,
                         {.service_name = peer.verifier.get_service_name()});
@@ -62,7 +70,8 @@ void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, 
   send_hello_datagram(
       context_, id_, get_key_id(), route_, purpose,
       {.key_exchange = key_exchange_message_, .service_name = service_name, .retry_token = retry_token_});
-  for (std::uint8_t* lifetime : {&refusal_lifetime_, &key_rejection_lifetime_, &other_server_lifetime_}) {
+  for (std::uint8_t* lifetime :
+       {&refusal_lifetime_, &key_rejection_lifetime_, &other_server_lifetime_, &busy_lifetime_}) {
     if (*lifetime > 0) --*lifetime;
   }
   schedule_next_hello(min_backoff, now);
@@ -82,10 +91,7 @@ void Handshake::ask_incarnation() {
   send_hello_datagram(context_, id_, get_key_id(), route_, HelloPurpose::kAskIncarnation, {});
 }
 
-KeyId Handshake::get_key_id() const {
-  const std::span<const KeyId> key_ids = context_.key_ring.get_offered_key_ids();
-  return std::ranges::count(key_ids, key_id_) > 0 ? key_id_ : key_ids.front();
-}
+KeyId Handshake::get_key_id() const { return select_offered_key(context_.key_ring, key_id_); }
 
 void Handshake::restart_key_exchange(KeyId key_id) {
   key_id_ = key_id;
@@ -99,6 +105,16 @@ void Handshake::schedule_retry() {
   if (retry_count_ == kMaxImmediateRetryCount || !has_unanswered_hello()) return;
   ++retry_count_;
   hello_time_ = last_hello_time_;
+  silence_duration_ = {};
+  unanswered_count_ = 0;
+}
+
+// Waiting for about as long as the attempt has lasted doubles the interval.
+void Handshake::back_off(TimePoint now) {
+  busy_lifetime_ = kRefusalLifetime;
+  if (!has_unanswered_hello()) return;
+  const Duration interval = std::clamp(now - exchange_start_time_, kFirstHelloInterval, kMaxBusyBackoff);
+  hello_time_ = now + interval / 2 + interval * draw_random<std::uint8_t>(context_.entropy) / 256;
   silence_duration_ = {};
   unanswered_count_ = 0;
 }
@@ -117,7 +133,7 @@ bool Handshake::verify_answer(const Answer& answer, const Address& source) {
 template bool Handshake::verify_answer(const Welcome& answer, const Address& source);
 template bool Handshake::verify_answer(const Notice& answer, const Address& source);
 
-std::optional<CallError> Handshake::handle_notice(const Notice& notice) {
+std::optional<CallError> Handshake::handle_notice(const Notice& notice, TimePoint now) {
   switch (notice.reason) {
     case NoticeReason::kKeyNotAccepted:
       key_rejection_lifetime_ = kRefusalLifetime;
@@ -129,6 +145,10 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice) {
     case NoticeReason::kRetry:
       // The HELLOs that were sent before the first token arrived draw further ones.
       if (!std::exchange(retry_token_, notice.value)) schedule_retry();
+      return std::nullopt;
+    case NoticeReason::kBusy:
+      retry_token_ = notice.value;
+      back_off(now);
       return std::nullopt;
     case NoticeReason::kDraining:
       return kServerIsDraining;
@@ -184,8 +204,7 @@ CallError Handshake::explain_key_rejection() const {
   } else if (key_count > kMaxOfferedKeys) {
     format =
         "the server accepts none of the first {limit} of this endpoint's {value} cluster keys, and a "
-        "handshake "
-        "offers no more; list the server's key among them, or use one Client per service";
+        "handshake offers no more; list the server's key among them, or use one Client per service";
   }
   return {Status::kAuthenticationFailed, {format, key_count, kMaxOfferedKeys}};
 }
@@ -200,6 +219,11 @@ CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
          timeout_us}};
   }
   if (key_rejection_lifetime_ > 0) return explain_key_rejection();
+  if (busy_lifetime_ > 0) {
+    return {Status::kTimeout,
+            {"the server was busy with the handshakes of other clients for the timeout of {value} us",
+             timeout_us}};
+  }
   if (other_server_lifetime_ > 0) {
     return {Status::kTimeout,
             {"the server did not complete the handshake within the timeout of {value} us; a server that does "

@@ -23,9 +23,8 @@ bool is_from_dialled_server(const Answer& answer, const Address& source, const A
   return answer.owns_address != 0 || has_same_ip_and_port(source, dialled);
 }
 
-/// Sends each of `probes` with `key_id`. Their answers have the id of `peer` as the connection id.
-void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes, const Peer& peer,
-                       KeyId key_id);
+/// Sends each of `probes`. Their answers have the id of `peer` as the connection id.
+void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes, const Peer& peer);
 
 /// An authenticated WELCOME of the dialled server.
 struct ReceivedWelcome {
@@ -68,7 +67,7 @@ class Handshake {
   template <class Answer>
   bool verify_answer(const Answer& answer, const Address& source);
   /// Handles an answer other than WELCOME. Returns an error if the server refuses the connection.
-  std::optional<CallError> handle_notice(const Notice& notice);
+  std::optional<CallError> handle_notice(const Notice& notice, TimePoint now);
   /// Completes the key exchange. Returns the channel, or nothing if the WELCOME is invalid.
   std::optional<Channel> open_channel(const ReceivedWelcome& received);
 
@@ -91,6 +90,8 @@ class Handshake {
  private:
   /// The server has asked for another HELLO.
   void schedule_retry();
+  /// The server has no time for this key exchange now.
+  void back_off(TimePoint now);
   void schedule_next_hello(Duration min_backoff, TimePoint now);
   CallError explain_key_rejection() const;
 
@@ -106,10 +107,11 @@ class Handshake {
   KeyExchangeMessage key_exchange_message_{};
   std::optional<std::uint64_t> retry_token_;
   std::uint8_t retry_count_ = 0;
-  /// These three count down from kRefusalLifetime.
+  /// These four count down from kRefusalLifetime.
   std::uint8_t refusal_lifetime_ = 0;
   std::uint8_t key_rejection_lifetime_ = 0;
   std::uint8_t other_server_lifetime_ = 0;
+  std::uint8_t busy_lifetime_ = 0;
   /// Of the latest key rejection. That is unauthenticated, so it only explains a timeout.
   bool is_server_insecure_ = false;
   std::optional<CallError> refusal_error_;

@@ -11,6 +11,10 @@ namespace {
 /// Shorter than the memory of an attempt, so that the replay of a HELLO with a token starts no key exchange.
 constexpr std::chrono::milliseconds kRetryTokenLifetime{4000};
 static_assert(kRetryTokenLifetime < ConnectionTable::kUnconfirmedTimeout);
+/// About 10 ms of key exchanges.
+constexpr std::size_t kMaxQueuedHellos = 64;
+/// A longer measurement includes a pause of the thread.
+constexpr Duration kMaxExchangeDuration = std::chrono::milliseconds(1);
 constexpr std::size_t kMaxAttemptExpiriesPerPoll = 32;
 
 bool is_connection_request(const Hello& hello) {
@@ -121,6 +125,15 @@ bool HandshakeResponder::check_capacity(const ReceivedHello& received, TimePoint
   return false;
 }
 
+bool HandshakeResponder::check_freshness(const ReceivedHello& received, TimePoint now) {
+  if (received.is_fresh ||
+      (queue_.size() < connections_.count_free_entries() &&
+       queue_.size() + connections_.get_unconfirmed_count() < kMaxHandshakesWithoutToken))
+    return true;
+  send_notice(received, NoticeReason::kRetry, make_retry_token(now));
+  return false;
+}
+
 void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint now) {
   // The sockets change their keys one after another.
   if (!context_.key_ring.has_key(received.hello.header.key_id)) return;
@@ -133,26 +146,26 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
     return;
   if (!check_capacity(received, now)) return;
   if (connection != nullptr) return send_welcome(received, *connection, attempt->second.answer);
-  if (!received.is_fresh &&
-      (queue_.size() >= connections_.count_free_entries() ||
-       queue_.size() + connections_.get_unconfirmed_count() >= kMaxHandshakesWithoutToken))
-    return send_notice(received, NoticeReason::kRetry, make_retry_token(now));
-  if (queue_.size() >= connections_.get_max_unconfirmed_count()) {
-    ++context_.statistics.datagrams_stale;
-    return;
+  if (!check_freshness(received, now)) return;
+  if (queue_.size() == kMaxQueuedHellos) {
+    send_notice(queue_.front(), NoticeReason::kBusy, make_retry_token(now));
+    attempts_.erase(get_attempt_id(queue_.front().hello));
+    queue_.pop_front();
   }
   if (queue_.empty()) wait_start_time_ = now;
   queue_.push_back(received);
   attempts_[id] = {};
 }
 
-// The queue gets half as much time as it has waited, and so a third of a saturated thread.
-void HandshakeResponder::answer_queued_hellos() {
+// While datagrams wait, they get twice as much time as the key exchanges.
+void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
   TimePoint now = context_.clock->get_time();
-  const TimePoint end_time = now + (now - wait_start_time_) / 2;
+  const Duration budget = (now - std::max(wait_start_time_, exchange_end_time_)) / 2;
+  if (receive_horizon < exchange_end_time_ && budget < exchange_duration_) return;
+  const TimePoint end_time = now + budget;
   do {
-    const ReceivedHello received = queue_.front();
-    queue_.pop_front();
+    const ReceivedHello received = queue_.back();
+    queue_.pop_back();
     const AttemptId id = get_attempt_id(received.hello);
     attempts_.erase(id);
     if (const std::optional<Attempt> attempt = accept_connection(received, now)) {
@@ -160,9 +173,10 @@ void HandshakeResponder::answer_queued_hellos() {
       attempts_.emplace(id, *attempt);
       expire_attempts(now);
     }
-    now = context_.clock->get_time();
-  } while (!queue_.empty() && now <= end_time);
-  wait_start_time_ = now;
+    exchange_end_time_ = context_.clock->get_time();
+    exchange_duration_ =
+        std::min(exchange_end_time_ - std::exchange(now, exchange_end_time_), kMaxExchangeDuration);
+  } while (!queue_.empty() && now + exchange_duration_ <= end_time);
 }
 
 void HandshakeResponder::expire_attempts(TimePoint receive_horizon) {
@@ -178,7 +192,9 @@ void HandshakeResponder::expire_attempts(TimePoint receive_horizon) {
 std::optional<HandshakeResponder::Attempt> HandshakeResponder::accept_connection(
     const ReceivedHello& received, TimePoint now) {
   const Hello& hello = received.hello;
-  if (!context_.key_ring.has_key(hello.header.key_id) || !check_capacity(received, now)) return std::nullopt;
+  if (!context_.key_ring.has_key(hello.header.key_id) || !check_capacity(received, now) ||
+      !check_freshness(received, now))
+    return std::nullopt;
   KeyExchange exchange(context_.key_ring, hello.header.key_id, hello.handshake);
   const std::optional<KeyExchangeMessage> answer =
       exchange.read_message(received.key_exchange) ? exchange.write_message(context_.entropy) : std::nullopt;

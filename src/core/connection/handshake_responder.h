@@ -9,10 +9,10 @@ namespace crpc::detail {
 
 /// Answers the HELLOs of one server socket.
 ///
-/// A key exchange takes as long as thousands of small calls, and anyone can replay a HELLO, so three rules
+/// A key exchange takes as long as hundreds of small calls, and anyone can replay a HELLO, so three rules
 /// bound its cost (journal/handshake.md). A repeated HELLO gets the first WELCOME again. Beyond a few
-/// unconfirmed connections, a HELLO needs a recent retry token. And key exchanges wait in a queue, which
-/// takes a limited part of a busy thread's time.
+/// unconfirmed connections, a HELLO needs a recent retry token. And key exchanges wait in a short queue,
+/// which takes a limited part of a busy thread's time; the clients that it has no room for back off.
 class HandshakeResponder {
  public:
   /// The number of key exchanges that replayed HELLOs can cause per ConnectionTable::kUnconfirmedTimeout.
@@ -28,12 +28,13 @@ class HandshakeResponder {
   void admit_hello(const ReceivedHello& received, TimePoint now);
 
   bool has_queued_hellos() const { return !queue_.empty(); }
-  /// Call it in every poll. Returns whether a HELLO was waiting.
+  /// Call it in every poll, once the datagrams up to `receive_horizon` are handled. Returns whether a HELLO
+  /// was waiting.
   bool run_key_exchanges(TimePoint receive_horizon) {
     if (!attempt_order_.empty()) [[unlikely]]
       expire_attempts(receive_horizon);
     if (queue_.empty()) return false;
-    answer_queued_hellos();
+    answer_queued_hellos(receive_horizon);
     return true;
   }
 
@@ -54,7 +55,9 @@ class HandshakeResponder {
                                  TimePoint now);
   /// Returns false, and answers or forwards `received`, if this socket cannot take its connection.
   bool check_capacity(const ReceivedHello& received, TimePoint now);
-  void answer_queued_hellos();
+  /// Returns false, and asks for a retry token, if a replay of `received` must not take an entry.
+  bool check_freshness(const ReceivedHello& received, TimePoint now);
+  void answer_queued_hellos(TimePoint receive_horizon);
   /// Returns nothing if the HELLO gets no connection.
   std::optional<Attempt> accept_connection(const ReceivedHello& received, TimePoint now);
   void expire_attempts(TimePoint receive_horizon);
@@ -74,9 +77,13 @@ class HandshakeResponder {
   ConnectionTable& connections_;
   ServerGroup* group_;
   std::size_t socket_index_;
+  /// The newest is served first, because under overload the clients of the others may have given up.
   std::deque<ReceivedHello> queue_;
-  /// Since when the first HELLO of `queue_` has waited for the thread's other work.
+  /// Since when `queue_` has not been empty.
   TimePoint wait_start_time_;
+  /// Of the latest key exchange.
+  TimePoint exchange_end_time_;
+  Duration exchange_duration_{};
   std::map<AttemptId, Attempt> attempts_;
   /// The answered attempts with their expiry times, oldest first.
   std::deque<std::pair<AttemptId, TimePoint>> attempt_order_;

@@ -222,8 +222,6 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   return &entry;
 }
 
-// A client without the feature limits the interval to its max_batch_delay, so its queue would raise the
-// interval of the others without bound. Its batches count as those of small calls.
 void CallDispatcher::record_transfer_bytes(std::size_t byte_count) {
   context_.server_bulk_delay.record_bytes(byte_count);
 }

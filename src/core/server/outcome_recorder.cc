@@ -42,9 +42,8 @@ void OutcomeRecorder::record_failure(std::uint64_t sequence, SideEntry* entry, c
   // A cut before a continuation byte would split a UTF-8 character.
   while (size > 0 && size < reply.payload.size() && (reply.payload[size] >> 6) == std::byte{2}) --size;
   std::array<std::byte, sizeof(FailureHeader) + kMaxErrorMessageBytes> payload;
-  new (payload.data()) FailureHeader(encode_failure(
-      {reply.is_retry_exhausted ? kRetryExhaustedStatus : reply.status, reply.execution, reply.error_code},
-      as_text(reply.payload.first(size))));
+  new (payload.data()) FailureHeader{reply.is_retry_exhausted ? kRetryExhaustedStatus : reply.status,
+                                     reply.execution, reply.error_code};
   copy_bytes(&payload[sizeof(FailureHeader)], reply.payload.first(size));
   record_answer(sequence, entry, AnswerKind::kFailure, {payload.data(), sizeof(FailureHeader) + size});
 }
