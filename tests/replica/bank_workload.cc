@@ -7,6 +7,13 @@
 namespace crpc::replication::test {
 namespace {
 
+constexpr std::string_view kMetadataKey = "tag";
+
+std::string make_metadata_value(const BankRequest& request) {
+  std::string value(request.metadata_value_bytes, static_cast<char>('a' + request.operation.call_id % 26));
+  return value;
+}
+
 std::byte compute_padding_byte(std::uint64_t call_id, std::size_t offset) {
   return static_cast<std::byte>(call_id + offset + (offset >> 8));
 }
@@ -67,7 +74,10 @@ void BankStateMachine::register_methods(Replica& replica) {
   const auto make_prepare = [](std::size_t max_input_bytes) {
     return [max_input_bytes](ServerCall& call, Proposal& proposal) {
       const ByteView input = call.request().first(std::min(max_input_bytes, call.request().size()));
-      const bool is_query = decode_bank_request(call.request()).operation.amount == 0;
+      const BankRequest request = decode_bank_request(call.request());
+      if (call.get_metadata().find(kMetadataKey).value_or("") != make_metadata_value(request))
+        throw Error("the metadata of a bank request is damaged");
+      const bool is_query = request.operation.amount == 0;
       is_query ? proposal.set_query(input) : proposal.set_command(input);
     };
   };
@@ -144,11 +154,16 @@ struct BankWorkload::State : std::enable_shared_from_this<State> {
     const BankRequest request{
         {calls.size() + 1, static_cast<std::uint32_t>(draw_index(BankModel::kAccountCount)),
          draw_event(options.query_share) ? 0 : sign * amount},
-        draw_padding(is_large)};
+        draw_padding(is_large),
+        draw_event(0.1) ? draw_index(100) : 0};
     const Buffer bytes = encode_bank_request(request, draw_padding(is_large));
     const MethodId method = draw_event(0.5) ? kCompactBankMethod : kWholeBankMethod;
     CallOptions call_options{draw_event(options.short_timeout_share) ? draw_short_duration()
                                                                      : options.timeout};
+    Metadata metadata;
+    if (request.metadata_value_bytes > 0) metadata.set(kMetadataKey, make_metadata_value(request));
+    call_options.metadata = metadata;
+    call_options.record_timing = draw_event(0.02);
     const bool awaits_resolution = draw_event(options.resolution_share);
     const TimePoint now = simulation.get_time();
     calls.push_back({request.operation, shard_index, client.index, now, now + Duration(call_options.timeout),

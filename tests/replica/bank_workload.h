@@ -21,6 +21,8 @@ inline constexpr MethodId kWholeBankMethod = 2;
 struct BankRequest {
   BankOperation operation;
   std::uint64_t response_padding_bytes = 0;
+  /// The length of the value of the call's one metadata entry, or zero without one.
+  std::uint64_t metadata_value_bytes = 0;
 };
 
 Buffer encode_bank_request(const BankRequest& request, std::size_t padding_bytes = 0);

@@ -41,6 +41,8 @@ class HistoryChecker {
     if (((is_unknown && !is_abandoned) || is_resolved_as_unknown) && !rules_.allows_unknown_resolutions)
       report(call, "has no true outcome");
     if (outcome.status == Status::kOk && !outcome.result) report(call, "has a damaged response");
+    if (outcome.status == Status::kHandlerError || outcome.status == Status::kUnknownMethod)
+      report(call, "has a damaged request");
     return true;
   }
 

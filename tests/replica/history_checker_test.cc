@@ -57,6 +57,11 @@ TEST_F(HistoryCheckerTest, FindsFalseRefusal) {
   expect_violation("was applied: command 2");
 }
 
+TEST_F(HistoryCheckerTest, FindsRequestThatPrepareRefused) {
+  set_error(2, Status::kHandlerError, Execution::kNotExecuted);
+  expect_violation("has a damaged request");
+}
+
 TEST_F(HistoryCheckerTest, FindsStaleQuery) {
   BankModel model;
   model.apply_command(commands_[0]);

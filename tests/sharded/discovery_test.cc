@@ -92,6 +92,28 @@ TEST_F(ShardedTest, WrongServiceOrCountRunsNoCall) {
   EXPECT_THAT(cluster_->get_commands(), ::testing::Each(IsEmpty()));
 }
 
+TEST_F(ShardedTest, CallWaitsWhileAnotherServiceHasTheAddressOfThePrimary) {
+  start_cluster();
+  const Session session = open_session().get_shard(0);
+  const Address old_address = get_primary().get_address();
+  get_primary().crash();
+  const Address other_address =
+      simulation_.add_server([](Endpoint&) {}, {.service_name = "other"}).get_address();
+  std::size_t answer_count = 0;
+  // As NAT, which leads the old address to the other server.
+  simulation_.set_send_filter([&](const crpc::testing::Datagram& datagram) {
+    if (datagram.destination == old_address && datagram.source.ip == client_.get_address().ip)
+      simulation_.inject_datagram({datagram.source, other_address, datagram.bytes});
+    if (datagram.source != other_address) return crpc::testing::Verdict::kForward;
+    ++answer_count;
+    simulation_.inject_datagram({old_address, datagram.destination, datagram.bytes});
+    return crpc::testing::Verdict::kDrop;
+  });
+  expect_success(submit_command(session));
+  EXPECT_GT(answer_count, 0U);
+  EXPECT_LT(answer_count, 100U);
+}
+
 TEST_F(ShardedTest, InvalidOptionsAreRefused) {
   start_cluster();
   EXPECT_THAT([&] { open_session({.session = {.pin_incarnation = true}}); },

@@ -189,6 +189,25 @@ TEST_F(ShardedResolutionTest, RetryingSessionAroundShardGivesTheSameResult) {
   expect_success(lost_call);
 }
 
+TEST_F(ShardedResolutionTest, ClusterThatWasCreatedAnewIsFollowedAndKnowsNoEarlierCall) {
+  cluster_->start_handover(0);
+  simulation_.run_for(100ms);
+  expect_success(submit_command(session_));
+  const TrackedCall& call = submit_unanswered_command({.timeout = 20s});
+  const std::vector<Node*> replicas = list_replicas();
+  for (Node* replica : replicas) replica->crash();
+  ShardRecord record;
+  record.cluster_id = get_machines().get_records()[0].cluster_id + 1;
+  record.shard_count = 1;
+  record.revision = 1;
+  record.addresses = get_machines().get_records()[0].addresses;
+  get_machines().set_records({record});
+  simulation_.heal_partitions();
+  for (Node* replica : replicas) replica->start();
+  expect_failure(call.result, Status::kOutcomeUnknown, Execution::kUnknown);
+  EXPECT_EQ(wait_for_result(submit_command(session_).result).status, Status::kOk);
+}
+
 TEST_F(ShardedTest, OutcomeIsUnknownOnceTheShardHasExpiredTheConnection) {
   start_cluster({.replica = {.resolution_timeout = 1s}});
   const Session session = connect_shard();
