@@ -9,6 +9,7 @@ crpc_add_example(hello)
 crpc_add_example(coroutine)
 crpc_add_example(typed)
 crpc_add_example(transfer)
+crpc_add_example(prometheus)
 crpc_add_example(replicated_counter crpc::replication)
 
 # The README's program, exactly as printed and with every warning of -Wall and -Wextra.
@@ -22,7 +23,6 @@ target_compile_options(crpc-example-readme PRIVATE -Wmissing-field-initializers 
 find_package(Boost 1.70 QUIET)
 if(Boost_FOUND)
   crpc_add_example(asio Boost::headers)
-  crpc_add_example(prometheus Boost::headers)
 endif()
 
 if(TARGET crpc::protoc-gen-crpc)

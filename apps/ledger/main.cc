@@ -74,6 +74,8 @@ CLI::App* add_serve_command(CLI::App& parent, ServeCommand& command) {
       ->required();
   auto* service =
       app.add_option("--service", command.endpoint.service_name, "The service name")->type_name("NAME");
+  app.add_option("--http-listen", command.http_listen, "Serve /metrics, /healthz and /readyz")
+      ->type_name("IP:PORT");
   add_replica_flags(app, command, service);
   add_account_count_flag(app, command.account_count);
   add_duration_flag<std::micro>(app, "--handler-us", command.handler_time, 0, 6e7,

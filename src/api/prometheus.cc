@@ -156,9 +156,13 @@ class PrometheusWriter {
   // `histogram` is a copy, so that its buckets and its count agree.
   void write_buckets(const std::string& labels, const LatencyHistogram& live_histogram) {
     const LatencyHistogram histogram = live_histogram;  // NOLINT(performance-unnecessary-copy-initialization)
-    // Powers of two of nanoseconds are exact bucket boundaries.
-    for (Duration limit(1 << 12); limit <= Duration(std::int64_t{1} << 34); limit *= 2)
-      write_bucket(labels, limit, histogram.count_at_most(limit));
+    // Powers of two of nanoseconds are exact bucket boundaries, and so are the quarters between them, which
+    // resolve the usual objectives from 0.5 to 4 ms.
+    for (std::int64_t power = 1 << 12; power <= std::int64_t{1} << 34; power *= 2) {
+      const std::int64_t step = power >= 1 << 19 && power < 1 << 22 ? power / 4 : power;
+      for (Duration limit(power); limit.count() < 2 * power; limit += Duration(step))
+        write_bucket(labels, limit, histogram.count_at_most(limit));
+    }
     write_histogram_totals(labels, histogram.get_sum_seconds(), histogram.get_count());
   }
 

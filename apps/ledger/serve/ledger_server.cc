@@ -42,6 +42,9 @@ LedgerServer::LedgerServer(const ServeCommand& command)
   if (!command.chunk_peers.empty() && command.chunk_rate > 0) start_chunk_senders();
   start_time_ = read_clock();
   replica_ ? get_replica()->start() : server_->start();
+  if (command.http_listen.empty()) return;
+  http_endpoint_.emplace(replica_ ? make_http_options(command.http_listen, *get_replica())
+                                  : make_http_options(command.http_listen, *server_));
 }
 
 void LedgerServer::register_methods() {

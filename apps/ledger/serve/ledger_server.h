@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
+#include "crpc/replication/http_options.h"
 #include "crpc/server.h"
 #include "serve/account_handler.h"
 #include "serve/chunk_sender.h"
@@ -58,6 +59,7 @@ class LedgerServer {
   std::optional<crpc::Server> unreplicated_server_;
   std::optional<LedgerReplica> replica_;
   crpc::Server* server_ = nullptr;
+  std::optional<crpc::HttpEndpoint> http_endpoint_;
 };
 
 }  // namespace ledger

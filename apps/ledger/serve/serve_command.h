@@ -15,6 +15,7 @@ struct ServeCommand {
   ProcessOptions process;
   EndpointFlags endpoint;
   std::string listen;
+  std::string http_listen;
   std::uint32_t account_count = kDefaultAccountCount;
   crpc::Duration handler_time{};
   std::uint32_t worker_count = 16;

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "crpc/http_endpoint.h"
+#include "crpc/replication/replica.h"
+
+namespace crpc::replication {
+
+/// Returns the metrics of `replica` and of its server. It is live until it fails or a server thread is stuck,
+/// and ready only as a current member of its shard. `replica` must outlive the HttpEndpoint.
+HttpEndpointOptions make_http_options(std::string listen, Replica& replica);
+
+}  // namespace crpc::replication
