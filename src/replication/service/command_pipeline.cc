@@ -101,12 +101,12 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
   return size;
 }
 
-std::size_t CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
-  if (now < get_gather_time()) return 0;
+void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
+  if (now < get_gather_time()) return;
   const std::size_t first_index = taken_batches_.size();
   const auto [record_bytes, call_count, is_full] = take_batches();
   const std::size_t batch_count = taken_batches_.size() - first_index;
-  if (batch_count == 0) return 0;
+  if (batch_count == 0) return;
   busy_gather_time_ = is_full ? now : now + kGatherInterval;
   idle_gather_time_ =
       std::min(busy_gather_time_, now + kGatherDelayPerBatch * static_cast<Duration::rep>(batch_count - 1));
@@ -131,7 +131,6 @@ std::size_t CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
     }
     group.index = consensus_.append_entry(std::move(entry));
   }
-  return record_bytes;
 }
 
 bool CommandPipeline::apply_entries(TimePoint now) {

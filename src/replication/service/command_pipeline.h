@@ -46,8 +46,8 @@ class CommandPipeline {
   /// Applies committed entries and runs confirmed queries. Returns true if it stopped early, to keep the turn
   /// short. Throws as ReplicatedState::apply_records.
   bool apply_entries(TimePoint now);
-  /// Passes the waiting batches to consensus if they are due. Returns the size of their records.
-  std::size_t gather_batches(TimePoint now, LogTime wall_time);
+  /// Passes the waiting batches to consensus if they are due.
+  void gather_batches(TimePoint now, LogTime wall_time);
   /// Lets the sockets refuse the calls that would be late.
   void publish_backlog();
   /// Returns when gather_batches has work without a further event.

@@ -7,12 +7,6 @@
 #include "util/exception_text.h"
 
 namespace crpc::replication::detail {
-namespace {
-
-/// A larger entry is a transfer.
-constexpr std::size_t kMaxSmallEntryBytes = 1024;
-
-}  // namespace
 
 LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
                      const ShardAssignment& assignment, ReplicaHost& host)
@@ -35,7 +29,7 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
             write_log(LogLevel::kError, "writing a snapshot failed: " + reason);
           }},
       peers_(endpoint_, make_shard_service_name(service_, shard_index_, assignment.record.shard_count),
-             make_warning_callback()),
+             host.draw_integer(), make_warning_callback()),
       storage_(options.data_directory.empty()
                    ? nullptr
                    : host.open_storage(options.data_directory, make_wake_callback())),
@@ -104,7 +98,6 @@ void LogThread::schedule_turn(TimePoint time) {
 
 void LogThread::run_turn() {
   if (!is_started_) return;
-  if (std::exchange(is_sending_entry_, false)) return request_turn();
   const TimePoint now = endpoint_.get_time();
   if (!has_failed()) {
     try {
@@ -138,7 +131,7 @@ TimePoint LogThread::advance_log(TimePoint now) {
   if (!snapshots_.is_state_lent && pipeline_.is_serving()) {
     if (ByteBuffer records = expiry_.take_due_records(state_, now); !records.empty())
       pipeline_.submit_records(std::move(records), {});
-    is_sending_entry_ = pipeline_.gather_batches(now, host_.get_wall_time()) > kMaxSmallEntryBytes;
+    pipeline_.gather_batches(now, host_.get_wall_time());
     pipeline_.publish_backlog();
     next_time = std::min(next_time, pipeline_.get_gather_time());
   }
@@ -229,9 +222,8 @@ void LogThread::request_leave() {
   request_turn();
 }
 
-void LogThread::handle_consensus_request(ServerCall call) {
+void LogThread::handle_consensus_request(ServerCall call, const Buffer& request) {
   if (has_failed() || !is_started_) return call.refuse(serving_.get_refusal_reason());
-  const Buffer request = call.share_request();
   peer_calls_.emplace(++last_token_, std::move(call));
   consensus_->handle_request(last_token_, request);
   request_turn();

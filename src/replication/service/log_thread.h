@@ -47,7 +47,7 @@ class LogThread final : private ConsensusHost {
   void add_ring(BatchRing& ring) { pipeline_.add_ring(ring); }
 
   // The handlers of reserved methods.
-  void handle_consensus_request(ServerCall call);
+  void handle_consensus_request(ServerCall call, const Buffer& request);
   void handle_report_request(ServerCall call) const;
   void handle_shard_map_request(ServerCall call);
 
@@ -120,8 +120,6 @@ class LogThread final : private ConsensusHost {
   /// That of the earliest scheduled turn.
   TimePoint turn_time_ = TimePoint::max();
   bool is_started_ = false;
-  /// A poll sends a transfer to only one peer, so the next turn waits one poll for the other backup.
-  bool is_sending_entry_ = false;
   std::string failure_;
   std::atomic<bool> can_be_spared_{false};
 };

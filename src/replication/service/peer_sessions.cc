@@ -12,14 +12,16 @@ const CallOptions& PeerSessions::get_call_options(Lane lane) {
 
 const Session* PeerSessions::find_session(const Address& address, Peer& peer, Lane lane) {
   constexpr std::uint32_t kControlSlotCount = 256;
+  constexpr std::uint32_t kEntrySlotCount = 4096;
+  static_assert(2 * kEntrySlotCount > kMaxEntryBytesInFlight / kFragmentBytes + kMaxEntryMessagesInFlight);
   Session& session = peer.sessions.at(static_cast<std::size_t>(lane));
   if (session) return &session;
   peer.address = address;
   // A copy has a connection of its own, so that entries do not wait for its congestion window.
   const SessionOptions options{
-      .slot_count = lane == Lane::kEntries ? std::uint32_t{kMaxEntryMessagesInFlight} : kControlSlotCount,
+      .slot_count = lane == Lane::kEntries ? kEntrySlotCount : kControlSlotCount,
       .credit_count = 8192,
-      .max_queued_calls = kControlSlotCount,
+      .max_queued_calls = lane == Lane::kEntries ? kEntrySlotCount : kControlSlotCount,
       .service_name = service_name_,
       .connection_index = lane == Lane::kSnapshot ? 1U : 0U};
   try {
@@ -29,6 +31,15 @@ const Session* PeerSessions::find_session(const Address& address, Peer& peer, La
     return nullptr;
   }
   return &session;
+}
+
+ByteView PeerSessions::make_fragment(const Buffer& message, std::size_t offset) {
+  fragment_.truncate(0);
+  fragment_.append_value(FragmentHeader{message_id_, static_cast<std::uint32_t>(message.size()),
+                                        static_cast<std::uint32_t>(offset)});
+  fragment_.append_bytes(
+      message.get_view().subspan(offset, std::min(kFragmentBytes, message.size() - offset)));
+  return fragment_.get_view();
 }
 
 void PeerSessions::record_failure(Peer& peer, const CallResult& result) {

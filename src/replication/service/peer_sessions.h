@@ -5,6 +5,7 @@
 
 #include "crpc/endpoint.h"
 #include "replication/consensus/consensus_host.h"
+#include "replication/service/message_fragments.h"
 
 namespace crpc::replication::detail {
 
@@ -12,26 +13,41 @@ namespace crpc::replication::detail {
 inline constexpr MethodId kConsensusMethod = 0xFF20;
 /// See PeerMonitor.
 inline constexpr MethodId kGetPeerReportMethod = 0xFF21;
+/// Carries a request of kConsensusMethod in fragments. The last to arrive gets its response, and the others
+/// an empty one.
+inline constexpr MethodId kConsensusFragmentMethod = 0xFF22;
 
 /// The log thread's sessions to the other replicas: one per address and lane.
 class PeerSessions {
  public:
   /// `service_name` is that of the shard. `endpoint` is the log thread's.
-  PeerSessions(Endpoint& endpoint, std::string service_name,
+  PeerSessions(Endpoint& endpoint, std::string service_name, std::uint64_t first_message_id,
                std::function<void(const std::string&)> log_warning)
-      : endpoint_(endpoint), service_name_(std::move(service_name)), log_warning_(std::move(log_warning)) {}
+      : endpoint_(endpoint),
+        service_name_(std::move(service_name)),
+        log_warning_(std::move(log_warning)),
+        message_id_(first_message_id) {}
 
-  /// `on_response` runs only if the call succeeds, and never inside this function.
+  /// `on_response` runs only if the call succeeds with a response that is not empty, and never inside this
+  /// function.
   template <class Function>
   void send_request(const Address& peer, Lane lane, MethodId method, const Buffer& request,
                     Function on_response) {
     Peer& target = peers_[peer];
     const Session* session = find_session(peer, target, lane);
     if (session == nullptr) return;
-    session->call(method, request, get_call_options(lane),
-                  [this, &target, on_response](const CallResult& result) {
-                    result.is_ok() ? on_response(result) : record_failure(target, result);
-                  });
+    const auto handle_result = [this, &target, on_response](const CallResult& result) {
+      if (!result.is_ok()) return record_failure(target, result);
+      if (!result.response().empty()) on_response(result);
+    };
+    if (lane != Lane::kEntries || request.size() <= kFragmentBytes || request.size() > kMaxFragmentedBytes) {
+      session->call(method, request, get_call_options(lane), handle_result);
+      return;
+    }
+    ++message_id_;
+    for (std::size_t offset = 0; offset < request.size(); offset += kFragmentBytes)
+      session->call(kConsensusFragmentMethod, make_fragment(request, offset), get_call_options(lane),
+                    handle_result);
   }
 
  private:
@@ -45,6 +61,8 @@ class PeerSessions {
   static const CallOptions& get_call_options(Lane lane);
   /// Returns null if the endpoint cannot send to `address`.
   const Session* find_session(const Address& address, Peer& peer, Lane lane);
+  /// The result is valid until the next call.
+  ByteView make_fragment(const Buffer& message, std::size_t offset);
   /// Logs the failures that only an operator can end.
   void record_failure(Peer& peer, const CallResult& result);
   void report_problem(Peer& peer, const std::string& problem);
@@ -53,6 +71,8 @@ class PeerSessions {
   const std::string service_name_;
   const std::function<void(const std::string&)> log_warning_;
   std::map<Address, Peer> peers_;
+  std::uint64_t message_id_;
+  ByteBuffer fragment_;
 };
 
 }  // namespace crpc::replication::detail

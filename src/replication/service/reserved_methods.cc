@@ -21,12 +21,14 @@ ReservedMethods::ReservedMethods(const ReplicaOptions& options, LogThread& log_t
 }
 
 void ReservedMethods::set_credentials(const Credentials& credentials) {
+  const std::scoped_lock lock(identity_mutex_);
   replica_identity_ = credentials.get_keys().empty() ? "" : credentials.get_keys().front().name;
 }
 
 bool ReservedMethods::authorize_call(ServerCall& call) const {
   const std::string_view identity = call.get_identity();
-  if (identity == replica_identity_ || std::ranges::count(options_.operator_identities, identity) > 0)
+  if (const std::scoped_lock lock(identity_mutex_);
+      identity == replica_identity_ || std::ranges::count(options_.operator_identities, identity) > 0)
     return true;
   call.refuse(fmt::format("{} is neither that of the replicas nor in operator_identities",
                           identity.empty() ? "the identity of a key without a name"
@@ -37,14 +39,25 @@ bool ReservedMethods::authorize_call(ServerCall& call) const {
 
 void ReservedMethods::register_log_method(Endpoint& endpoint, MethodId method, const char* name,
                                           Callers callers, std::function<void(ServerCall&)> handler) {
-  const auto forward_call = [this, callers, handler = std::move(handler)](ServerCall call) {
-    const auto deferred_call = std::make_shared<ServerCall>(std::move(call));
-    const bool is_posted = mailbox_->post_task([this, callers, handler, deferred_call] {
-      if (callers == Callers::kAny || authorize_call(*deferred_call)) handler(*deferred_call);
-    });
-    if (!is_posted) deferred_call->refuse("the replica is stopping");
+  const auto handle_call = [this, callers, handler = std::move(handler)](ServerCall call) {
+    if (callers == Callers::kAny || authorize_call(call)) forward_call(call, handler);
   };
-  endpoint.register_method(method, forward_call, {.name = name});
+  endpoint.register_method(method, handle_call, {.name = name});
+}
+
+void ReservedMethods::forward_call(ServerCall& call, std::function<void(ServerCall&)> handler) {
+  const auto deferred_call = std::make_shared<ServerCall>(std::move(call));
+  if (!mailbox_->post_task([handler = std::move(handler), deferred_call] { handler(*deferred_call); }))
+    deferred_call->refuse("the replica is stopping");
+}
+
+void ReservedMethods::handle_fragment(ServerCall& call) {
+  if (!authorize_call(call)) return;
+  std::optional<Buffer> request = fragments_.add_fragment(call.request());
+  if (!request) return call.respond(ByteView());
+  forward_call(call, [this, request = std::move(*request)](ServerCall& deferred_call) {
+    log_thread_.handle_consensus_request(std::move(deferred_call), request);
+  });
 }
 
 template <class Request, class Response, class Function>
@@ -73,7 +86,12 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
                       [this](ServerCall& call) { log_thread_.handle_shard_map_request(std::move(call)); });
 
   register_log_method(endpoint, kConsensusMethod, "replication.Consensus", Callers::kAdministrators,
-                      [this](ServerCall& call) { log_thread_.handle_consensus_request(std::move(call)); });
+                      [this](ServerCall& call) {
+                        const Buffer request = call.share_request();
+                        log_thread_.handle_consensus_request(std::move(call), request);
+                      });
+  endpoint.register_method(kConsensusFragmentMethod, [this](ServerCall call) { handle_fragment(call); },
+                           {.name = "replication.ConsensusFragment"});
   register_log_method(endpoint, kGetPeerReportMethod, "replication.GetPeerReport", Callers::kAdministrators,
                       [this](ServerCall& call) { log_thread_.handle_report_request(std::move(call)); });
 

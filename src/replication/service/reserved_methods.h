@@ -12,7 +12,7 @@ class ReservedMethods {
 
   /// Before the server starts.
   void register_methods(Endpoint& endpoint);
-  /// On the log thread. The first key names the replicas.
+  /// The first key names the replicas.
   void set_credentials(const Credentials& credentials);
 
  private:
@@ -24,13 +24,17 @@ class ReservedMethods {
   template <class Request, class Response, class Function>
   void register_operator_method(Endpoint& endpoint, const Method<Request, Response>& method, const char* name,
                                 Function handler);
+  void forward_call(ServerCall& call, std::function<void(ServerCall&)> handler);
+  void handle_fragment(ServerCall& call);
   /// Refuses `call` and returns false unless its caller is a replica or an operator.
   bool authorize_call(ServerCall& call) const;
 
   const ReplicaOptions& options_;
   LogThread& log_thread_;
   const std::shared_ptr<LogMailbox> mailbox_;
+  mutable std::mutex identity_mutex_;
   std::string replica_identity_;
+  FragmentAssembler fragments_;
 };
 
 }  // namespace crpc::replication::detail
