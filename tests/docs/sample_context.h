@@ -4,6 +4,7 @@
 
 #include <crpc/crpc.h>
 #include <crpc/replication/etcd_store.h>
+#include <crpc/replication/http_options.h>
 #include <crpc/replication/sharded_session.h>
 #include <crpc/replication/testing.h>
 #include <crpc/testing.h>
