@@ -33,7 +33,7 @@ TEST_F(SharedMemoryLimitTest, ExcessOfResponsesLeavesSmallCallsOnlyTheirReserve)
   memory.charge_message(5 << 20);
   EXPECT_FALSE(other_memory.has_room_for_response(3000));
   while (other_memory.lease_free_bytes(2000, 1) >= 2000) other_memory.charge_bytes(2000);
-  EXPECT_NEAR(static_cast<double>(gauge - (5 << 20)), (1 << 20) / 32, 2000);
+  EXPECT_NEAR(static_cast<double>(gauge - (5 << 20)), 32768.0, 2000);
 }
 
 }  // namespace
