@@ -25,6 +25,20 @@ watermark, lowered to the first side-table entry that was held or is still arriv
 In virtual time, with commits of 30 us, 300 us and 4 ms, 100 batches take exactly 100 datagrams each way. Pipelined batches beside inline calls and transfers cause no retransmission.
 300 clients that offer 80,000 withheld calls/s to a link for 54,000 now get over 45,000, with under 1% unknown; that was an expected failure.
 
+On loopback, one busy-polling server thread echoed 64 B to eight closed-loop client threads, and committed withheld responses every 200 us. Cells are thousand calls/s: the median and
+the worst of seven alternating runs of 2 s, on an idle 32-vCPU EPYC virtual machine. The new build also has protocol 3 and 64-bit method ids.
+
+| Connections x calls in flight | Handler | 5dc1139 | New |
+|---|---|---|---|
+| 128 x 8 | Inline | 1,122 (832) | 1,154 (1,060) |
+| 32 x 200 | Inline | 8,455 (8,213) | 8,663 (7,217) |
+| 128 x 8 | Withheld | 966 (846) | 932 (863) |
+| 32 x 200 | Withheld | 7,165 (5,161) | 5,671 (5,206) |
+
+**Wrong guess: withheld responses would get faster here.** They did not. By the code, a saturated server already held its PENDING for the batch delay, which outlasted this commit.
+The saved datagram matters where the commit takes longer than that delay; that case was measured only in virtual time. With deep batches, resuming each call costs about 35 ns more than
+copying a stored run did. The first version reached 4,050 there: copying a record into the ring stalled store forwarding, and each answer looked up its method twice.
+
 ## What failed
 
 - **The first version was silent while it held an ack.** A client that had never seen a wait sent three probes, took the server for silent, and queued its inline calls for up to 5 ms.
@@ -34,6 +48,7 @@ In virtual time, with commits of 30 us, 300 us and 4 ms, 100 batches take exactl
 
 ## Limits
 
+- After an overload behind a queue as long as the timeout, the goodput of withheld calls returns, but 3 to 4% of them still failed on three of eight seeds. The cause was not traced.
 - A transfer on the same connection gets its acks only as held calls are answered, so a slow commit lowers its rate.
 - A burst of held calls is not sent twice on a lossy path, because its round trip exceeds twice the base.
 - A large, timed or observed call, and one whose method declares `max_response_bytes`, is deferred at once.

@@ -10,3 +10,12 @@ A timer on an endpoint thread refuses a call once it has waited four fifths of i
 - **Wrong guess: a refusal can end a turn.** With three clients at ten times the capacity, each connection then lost only one stale call per round, and 1,279 calls were queued against a limit of 1,000.
   A connection now keeps its turn until one of its calls runs.
 - Turns are equal in number, not in time. A connection with long handlers gets more of the workers' time, but delays another by only one call per worker.
+
+**Cost.** With an empty handler and four workers, in the set-up of [held calls](held-calls.md#results), the rate fell. Cells are thousand calls/s, the median and the worst of seven runs.
+
+| Connections x calls in flight | 5dc1139 | One lock per connection and poll (four runs) | One lock per poll |
+|---|---|---|---|
+| 128 x 8 | 678 (645) | 535 (416) | 595 (522) |
+| 32 x 200 | 1,543 (1,410) | 1,362 (1,147) | 1,176 (961) |
+
+That is 0.2 us per call, which is small beside a handler that blocks. The suspects are two more atomic operations per call, for its expiry and the queue's count, and a larger queue element. Not tried: a count per worker.

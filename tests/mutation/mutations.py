@@ -32,7 +32,7 @@ MUTATIONS = [
     Mutation("ack-before-held-answer", "ack", "return !empty() && entries_.front().call_count == 0;",
              "return !empty();"),
     Mutation("acknowledgement-at-pending", "acknowledgement", "next->was_held || next->request",
-             "next->request"),
+             "next->request != nullptr"),
     # Slots and credits.
     Mutation("leaked-credit", "leak", "if (call.transfer) transfers_.release_credits(call);", ""),
     Mutation("ignored-credit-limit", "credits",
