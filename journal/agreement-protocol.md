@@ -59,6 +59,9 @@ advance, and makes the recipient gain on the primary.
 **Recovery writes a record with one member.** The rest is then the ordinary rebuild by a surviving primary, and the old members can never form a majority again. Records are ordered by epoch
 before revision, because a recovery may continue a restored store whose revisions are lower.
 
+On real processes, in one run of a build with assertions on a busy 32-core machine, a backup that restarted empty was a member again after 2.8 s, with 2 GB of state and 100,000 calls/s. No call failed, and the source's
+peak memory was 33 MB above the others'.
+
 ## Counterexamples that changed a rule
 
 | Found by | What happened | Rule now |
@@ -68,6 +71,8 @@ before revision, because a recovery may continue a restored store whose revision
 | Simulator, 1 in 2,000 | A backup got the permission while its own handover was landing, became the primary, and let a second member go. | A primary with that permission gives none. |
 | Simulator, 1 in 200,000 | A process whose snapshot was aborted could apply nothing, so it refused entries at its limit. In the next epoch its log then never matched, and only a matched process gets a snapshot. | A refused batch still matches the log. |
 | Simulator, 1 in 1,000,000 | Late entries caught a backup up while it was reading a snapshot, and it acknowledged further ones. The other backup fell behind and began to read a snapshot too, and the primary crashed. Two members were alive, and neither had a state. | A process without state stores no entries, and one that has caught up refuses the snapshot. The other backup then always has its state and every committed entry. |
+| Simulator, 1 in 2,000,000 | The store was restored to a record from before a move, and the primary refused the recovery because its address was not in it. | A recovery keeps the newest addresses that the process knows. |
+| A model tester, on real processes | All three directories were restored from backups of epoch 1, with a current store. The cold start succeeded, and 4,803 confirmed updates were gone without a word. The model and the simulator allow only one outdated disk. | Each swap records a committed position, and no takeover starts from less. |
 | The whole-stack simulator | Two processes voted for the creation and stopped gracefully before its swap landed. The empty shard needed an operator. | A voter waits for a later read of the record. |
 | Writing the seeded bug "a change is never abandoned" | A joiner that answered heartbeats but got no entries stalled all commits. It counted as current, because the commit index that it lagged behind had stopped too. | A change waits half an election timeout, and is repeated only after the joiner has progressed. |
 | A test of a hung disk | The process with that disk fell behind, got a snapshot that it could not store, and the limit on the log's growth stopped the primary until the copy timed out. | Calls never wait for a stalled copy, and a process with unsynced entries gets none. |
@@ -76,7 +81,7 @@ before revision, because a recovery may continue a restored store whose revision
 
 ## Wrong guesses
 
-- I expected the hard bugs in takeovers and joint quorums. The simulator found none there; four of the seven that simulators found were in the graceful stop, which the model did not have.
+- I expected the hard bugs in takeovers and joint quorums. The simulator found none there; four of the eight that simulators found were in the graceful stop, which the model did not have.
 - I had convinced myself that reading a snapshot in place was safe, because a backup needs one only if the other has everything. That holds when the copy is ordered, but not when its first chunk arrives.
 - "Abandon a change when the joiner is no longer current" looked like enough. Being current was defined against a commit index that the change itself held back.
 - Slowing the primary for a copy seemed harmless, since a copy without progress is abandoned. At 200 MB/s the allowance lasts 2.5 s, and the timeout is 10 s.
@@ -85,6 +90,7 @@ before revision, because a recovery may continue a restored store whose revision
 
 - A restored store is noticed only by processes that saw the newer record. If none is left, an earlier set of members with their old directories can continue from old data.
 - A process stops without a permission once its address has left the record. If the operator puts the address back while the primary is paused, the stopped process can still become a member, as if it had crashed. The simulator's check of graceful stops excludes this.
+- Two or three directories that are restored from copies newer than the last swap go unnoticed. Writing the commit position periodically would narrow that, but each such swap can make a takeover's swap fail.
 - A takeover restarts a copy, even one of 8 GB.
 - An application that is silent for long before its first chunk, or after the last, cannot be copied while the log grows by over 1 GiB in that time.
 - The source of a copy applies its backlog before it can serve, so a takeover during a long rebuild has a longer gap.

@@ -32,6 +32,44 @@ TEST_F(ShardRecoveryTest, ColdStartToleratesOneOutdatedDisk) {
   expect_convergence();
 }
 
+TEST_F(ShardRecoveryTest, DirectoriesFromBeforeTheRecordAllowNoColdStart) {
+  options.has_disks = true;
+  start_shard();
+  std::vector<DiskImage> images;
+  for (const std::size_t node_index : {kA, kB, kC})
+    images.push_back(shard->get_disk(node_index).save_image());
+  commit_command();
+  restart_process(kC);
+  wait_until([&] { return shard->get_counters().member_changes == 1; });
+  cut_all_power();
+  for (const std::size_t node_index : {kA, kB, kC})
+    shard->get_disk(node_index).restore_image(images[node_index]);
+  start_all_processes();
+  run_for(seconds(3));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 1);
+  for (const std::size_t node_index : {kA, kB, kC})
+    EXPECT_THAT(get_status(node_index).refusal_reason,
+                HasSubstr("ends at entry 4 of epoch 1, but entry 5 of epoch 1 was confirmed"));
+  shard->expect_lossy_recovery();
+  EXPECT_EQ(get_consensus(kA).request_recovery(), "");
+  expect_convergence();
+  shard->kill_process(kA);
+  commit_command();
+}
+
+TEST_F(ShardRecoveryTest, RecoveryOfARestoredStoreKeepsTheNewAddresses) {
+  start_shard();
+  const ShardRecord earlier = shard->get_stored_record().value();
+  move_shard(kD, kB, kC);
+  run_for(seconds(2));
+  shard->get_store().set_records(kService, {earlier});
+  run_for(seconds(2));
+  EXPECT_EQ(get_consensus(wait_for_primary()).request_recovery(), "");
+  run_for(milliseconds(100));
+  EXPECT_EQ(shard->get_stored_record().value().addresses[0], get_node_address(kD));
+  expect_convergence();
+}
+
 TEST_F(ShardRecoveryTest, SlowColdStartIsNotInterruptedByAnother) {
   options.has_disks = true;
   start_shard();

@@ -105,6 +105,8 @@ CONSENSUS_MUTATIONS = [
                      "std::min(report.received_index, process_.get_countable_index())",
                      "report.received_index"),
     expect_violation("cold-start-on-two-disks", LOSS, "held_count == count_members(record)", "true"),
+    expect_test_failure("cold-start-on-old-backups", "DirectoriesFromBeforeTheRecordAllowNoColdStart",
+                        "is_trusted && !is_recovery", "false"),
     expect_test_failure("cold-start-without-vote", "SlowColdStartIsNotInterruptedByAnother",
                         "!response.agrees", "false"),
     expect_violation("only-members-take-over", "liveness", "may_take_over(*record, process_.self)",

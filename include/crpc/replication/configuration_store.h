@@ -51,6 +51,10 @@ struct ShardRecord {
   /// The process that leads `epoch`, which need not be one of `members`.
   Member primary;
   std::array<Member, kReplicaCount> members{};
+  /// An entry that was committed before this record was written. Data directories that end earlier are
+  /// outdated.
+  Epoch commit_epoch = 0;
+  std::uint64_t commit_index = 0;
 
   friend bool operator==(const ShardRecord&, const ShardRecord&) = default;
 };

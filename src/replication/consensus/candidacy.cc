@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/consensus/record_client.h"
+
 namespace crpc::replication::detail::agreement {
 namespace {
 
@@ -94,7 +96,9 @@ void Candidacy::choose_log() {
     }
   }
   if (!is_takeover_quorum(record_, sealed)) return;
-  if (best == nullptr) {
+  if (best_position < get_commit_position(record_)) {
+    phase_ = Phase::kAbandoned;  // More than one data directory is outdated.
+  } else if (best == nullptr) {
     phase_ = Phase::kAdopted;
   } else if (const std::optional<LogIndex> index = process_.log.find_fetch_index(best->response.log)) {
     phase_ = Phase::kFetching;

@@ -37,6 +37,13 @@ std::vector<Member> Election::list_responders() const {
   return responders;
 }
 
+LogPosition Election::find_best_position() const {
+  LogPosition best = process_.log.get_last_position();
+  for (const Vote& vote : votes_)
+    if (is_recent(vote)) best = std::max(best, vote.response.log.get_last_position());
+  return best;
+}
+
 void Election::start_epoch() {
   votes_.clear();
   recovery_.reset();
@@ -83,16 +90,21 @@ std::string Election::start_recovery() {
   if (stored->shard_index != process_.shard.shard_index ||
       (stored->cluster_id != process_.shard.cluster_id && stored->epoch > 0))
     return records_.get_error();
-  const auto slot = std::ranges::find(stored->addresses, process_.self.address);
-  if (slot == stored->addresses.end())
-    return fmt::format("{} is not one of the shard's addresses", process_.self.address.to_string());
   ShardRecord replacement = *stored;
+  // A restored record may have addresses from which the shard has moved since.
+  const ShardRecord* known = records_.get_record();
+  if (known != nullptr && known->cluster_id == stored->cluster_id &&
+      get_version(*known) > get_version(*stored))
+    replacement.addresses = known->addresses;
+  const auto slot = std::ranges::find(replacement.addresses, process_.self.address);
+  if (slot == replacement.addresses.end())
+    return fmt::format("{} is not one of the shard's addresses", process_.self.address.to_string());
   replacement.cluster_id = process_.shard.cluster_id;
   replacement.epoch = std::max(stored->epoch, process_.get_epoch()) +
                       (records_.is_store_outdated() ? kOutdatedStoreEpochGap : 1);
   replacement.primary = process_.self;
   replacement.members = {};
-  replacement.members[slot - stored->addresses.begin()] = process_.self;
+  replacement.members[slot - replacement.addresses.begin()] = process_.self;
   recovery_ = {*stored, replacement, process_.now + 20 * process_.options.election_timeout};
   repeat_recovery();
   return {};
@@ -146,7 +158,8 @@ void Election::try_takeover(const ShardRecord& record, bool is_applying) {
     if (may_defer && response.is_standby && (is_ahead || !is_standby(is_applying))) return;
     supporters.push_back(voter);
   }
-  if (is_takeover_quorum(record, supporters)) claim_next_epoch(record, record.members);
+  if (is_takeover_quorum(record, supporters) && find_best_position() >= get_commit_position(record))
+    claim_next_epoch(record, record.members);
 }
 
 void Election::claim_next_epoch(const ShardRecord& record, const MemberSet& members) {

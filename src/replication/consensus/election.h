@@ -25,6 +25,9 @@ class Election {
   /// Returns the processes that have recently answered a pre-vote, this one included.
   std::vector<Member> list_responders() const;
 
+  /// Returns the last position of the most up-to-date log among them.
+  LogPosition find_best_position() const;
+
   void start_epoch();
   /// For a backup.
   void handle_tick();

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replication/consensus/member_set.h"
+
 namespace crpc::replication::detail::agreement {
 namespace {
 
@@ -23,14 +25,23 @@ const ShardRecord* RecordClient::get_current_record() const {
 }
 
 void RecordClient::request_swap(const ShardRecord& expected, const ShardRecord& replacement) {
-  if (!swap_ || swap_->replacement != replacement) {
-    swap_ = {replacement, {}, 0};
+  if (!swap_ || swap_->requested != replacement) {
+    swap_ = {replacement, replacement, {}, 0};
+    // Any other process may have committed entries that a recovery has discarded.
+    const bool is_trusted =
+        contains_member(expected.members, process_.self.id) || expected.primary.id == process_.self.id;
+    const bool is_recovery = replacement.epoch != expected.epoch && replacement.members != expected.members;
+    LogPosition commit = is_recovery ? LogPosition{} : get_commit_position(expected);
+    if (is_trusted && !is_recovery)
+      commit = std::max(commit, process_.log.get_position(process_.log.get_commit_index()));
+    swap_->replacement.commit_epoch = commit.epoch;
+    swap_->replacement.commit_index = commit.index;
   } else if (process_.now - swap_->send_time < get_retry_interval(process_.options, swap_->send_count)) {
     return;
   }
   swap_->send_time = process_.now;
   ++swap_->send_count;
-  process_.host.swap_record(register_request(), expected, replacement);
+  process_.host.swap_record(register_request(), expected, swap_->replacement);
 }
 
 bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {

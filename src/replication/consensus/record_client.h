@@ -10,6 +10,10 @@ namespace crpc::replication::detail::agreement {
 
 inline RecordVersion get_version(const ShardRecord& record) { return {record.epoch, record.revision}; }
 
+inline LogPosition get_commit_position(const ShardRecord& record) {
+  return {record.commit_epoch, record.commit_index};
+}
+
 /// Polls the shard's record, sends compare-and-swap requests, and notices a store that has lost data.
 class RecordClient {
  public:
@@ -28,7 +32,8 @@ class RecordClient {
   const std::string& get_error() const { return is_store_outdated() ? outdated_reason_ : request_error_; }
 
   /// Call it for as long as the swap should land; it limits the rate of repetitions. No reply proves a
-  /// failure: the outcome is known once get_record() is newer than `expected`.
+  /// failure: the outcome is known once get_record() is newer than `expected`. A member also raises the
+  /// commit position, unless this is a recovery.
   void request_swap(const ShardRecord& expected, const ShardRecord& replacement);
   /// Returns true if get_record() has changed.
   bool handle_reply(StoreRequestId id, const StoreReply& reply);
@@ -42,6 +47,8 @@ class RecordClient {
     RunTime send_time{};
   };
   struct Swap {
+    ShardRecord requested;
+    /// With the commit position of the first attempt, so that each repetition is the same swap.
     ShardRecord replacement;
     RunTime send_time{};
     int send_count = 0;

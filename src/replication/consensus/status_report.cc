@@ -107,6 +107,12 @@ std::string explain_refusal(const ProcessState& process, const RecordClient& rec
     return fmt::format("the primary {} has no majority of the members: {}",
                        process.primary_address->to_string(), describe_missing_members(*record, responders));
   if (!is_takeover_quorum(*record, responders)) return explain_missing_quorum(*record, responders);
+  if (const LogPosition best = election.find_best_position(); best < get_commit_position(*record)) {
+    return fmt::format(
+        "the data directories are outdated: the best one ends at entry {} of epoch {}, but entry {} of epoch "
+        "{} was confirmed. Bring back the newer ones, or run 'crpc shard recover' to accept the loss",
+        best.index, best.epoch, record->commit_index, record->commit_epoch);
+  }
   if (!records.get_error().empty())
     return "the primary is silent, and a takeover needs the store: " + records.get_error();
   return "the primary is silent, and a takeover is in progress";

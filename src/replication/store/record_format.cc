@@ -45,6 +45,8 @@ struct StoredRecord {
   WireInteger<8> epoch;
   StoredMember primary;
   std::array<StoredMember, kReplicaCount> members;
+  WireInteger<8> commit_epoch;
+  WireInteger<8> commit_index;
 };
 
 StoredAddress encode_stored_address(const Address& address) {
@@ -76,6 +78,8 @@ std::string encode_record(const ShardRecord& record) {
                       encode_stored_member(record.primary)};
   std::ranges::transform(record.addresses, stored.addresses.begin(), encode_stored_address);
   std::ranges::transform(record.members, stored.members.begin(), encode_stored_member);
+  stored.commit_epoch = record.commit_epoch;
+  stored.commit_index = record.commit_index;
   const ByteView bytes = crpc::detail::get_layout_bytes(stored);
   const auto checksum = crpc::detail::compute_crc32c({bytes});
   return std::string(as_text(bytes)).append(as_text(checksum));
@@ -105,6 +109,8 @@ ShardRecord decode_record(std::string_view bytes, std::string_view source) {
                      decode_stored_member(stored.primary)};
   std::ranges::transform(stored.addresses, record.addresses.begin(), decode_stored_address);
   std::ranges::transform(stored.members, record.members.begin(), decode_stored_member);
+  record.commit_epoch = stored.commit_epoch;
+  record.commit_index = stored.commit_index;
   return record;
 }
 
