@@ -60,4 +60,6 @@ REPLICA_MUTATIONS = [
                         "time_ = LogTime(Duration(header.time_ns));"),
     expect_test_failure("any-caller-is-a-replica", "OnlyReplicasAndOperatorsMayCallTheirMethods",
                         "identity == replica_identity_", "true"),
+    expect_test_failure("entries-are-transfers", "AShardKeepsItsRateWhenThePathToItsBackupsGetsSlower",
+                        "request.size() > kMaxFragmentedBytes", "true"),
 ]

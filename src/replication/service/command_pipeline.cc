@@ -15,8 +15,8 @@ constexpr std::size_t kFullEntryBytes = std::size_t{64} << 10;
 /// The processor prefetches the rest of a long batch by itself.
 constexpr std::size_t kMaxPrefetchedBytes = 1024;
 constexpr std::size_t kMaxRetainedResultBytes = 4 * kFullEntryBytes;
-/// StateMachine::prefetch_operation runs this far ahead. At the time of the append it would be too early for
-/// the TLB.
+/// StateMachine::prefetch_operation runs this far ahead. At the time of the append it was too early
+/// (journal/replicated-data-path.md).
 constexpr std::size_t kPrefetchDistanceBytes = 512;
 
 }  // namespace
