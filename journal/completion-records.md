@@ -49,4 +49,4 @@ Replicas fetch each other's checksums outside the log. A checksum in the primary
 
 ## Checks
 
-`tests/mutation/run --only replica` seeds 19 bugs, of which directed tests catch 17 and the whole-stack simulator two.
+`tests/mutation/run --only replica` seeds 20 bugs, of which directed tests catch 18 and the whole-stack simulator two.

@@ -50,6 +50,15 @@ A simulation gave each command 20 or 100 us, and offered 2 to 10 times the capac
 The last takeover came from the estimate of the speed: a few cheap calls had let the next entry grow to over 50 ms. Entries now at most double in size from one to the next.
 The core's limit on deferred calls alone was not enough, as the third row shows.
 
+## Long operations
+
+A model tester found on real processes that one query of 100 ms caused 113 takeovers in 8.8 s. The log thread sends no heartbeat meanwhile, and the client repeats the query on
+each new primary. Three remedies were considered. A second thread for consensus would add a hop to every commit. Running slow methods on a helper thread needs one takeover per replica to learn which they are.
+The chosen one costs nothing in normal operation: after a fifth of its election timeout, a backup asks the primary's endpoint threads whether the log thread is in application code. That counts as a
+heartbeat for up to 100 election timeouts. A crashed, paused or cut-off process cannot answer, so those takeovers are as fast as before.
+
+For commands of 1 ms, a batch of 64 calls was itself too long. Sockets now follow the measured speed too, and backups measure it before they become the primary.
+
 ## Entries as small calls
 
 An entry of 10 KB was one transfer. A simulated shard at 3M calls/s and 1% loss, whose round trip between replicas grows from 20 us:

@@ -60,6 +60,9 @@ REPLICA_MUTATIONS = [
                         "time_ = LogTime(Duration(header.time_ns));"),
     expect_test_failure("any-caller-is-a-replica", "OnlyReplicasAndOperatorsMayCallTheirMethods",
                         "identity == replica_identity_", "true"),
+    expect_test_failure("busy-primary-is-deposed", "ALongQueryIsAnsweredWithoutATakeover",
+                        "consensus_.excuse_silence(std::exchange(confirmed_epoch_, 0));",
+                        "confirmed_epoch_ = 0;"),
     expect_test_failure("entries-are-transfers", "AShardKeepsItsRateWhenThePathToItsBackupsGetsSlower",
                         "request.size() > kMaxFragmentedBytes", "true"),
 ]

@@ -28,10 +28,7 @@ TEST_P(LogOverloadTest, TheShardKeepsItsPrimaryAndItsGoodput) {
   const Duration timeout = GetParam().timeout;
   configure_replica = [this, command_time](ListReplica& application) {
     application.machine.command_hook = [this, command_time](Operation&) {
-      for (std::size_t index = 0; index < kReplicaCount; ++index) {
-        if (Endpoint::get_current() == &get_node(index).get_endpoint(1))
-          get_node(index).consume_cpu_time(command_time, 1);
-      }
+      consume_log_thread_time(command_time);
       return true;
     };
   };
@@ -69,7 +66,44 @@ TEST_P(LogOverloadTest, TheShardKeepsItsPrimaryAndItsGoodput) {
 INSTANTIATE_TEST_SUITE_P(Loads, LogOverloadTest,
                          ::testing::Values(OverloadCase{20us, 0.9, 20ms}, OverloadCase{20us, 2, 20ms},
                                            OverloadCase{20us, 2, 200ms}, OverloadCase{20us, 3, 1s},
-                                           OverloadCase{100us, 10, 100ms}, OverloadCase{100us, 5, 1s}));
+                                           OverloadCase{100us, 10, 100ms}, OverloadCase{100us, 5, 1s},
+                                           OverloadCase{1ms, 3, 1s}));
+
+class LongOperationTest : public ShardFixture {
+ protected:
+  /// The input of an operation is its duration in milliseconds.
+  LongOperationTest() {
+    configure_replica = [this](ListReplica& application) {
+      application.machine.command_hook = application.machine.query_hook = [this](Operation& operation) {
+        consume_log_thread_time(std::stoi(std::string(as_text(operation.get_input()))) * 1ms);
+        return false;
+      };
+    };
+  }
+};
+
+TEST_F(LongOperationTest, ALongQueryIsAnsweredWithoutATakeover) {
+  start_shard();
+  EXPECT_EQ(append_item("0"), "1");
+  EXPECT_EQ(call_method(session, kListMethod, "300"), "0");
+  EXPECT_EQ(append_item("0"), "2");
+  EXPECT_EQ(get_replica(1).get_status().epoch, 1);
+  EXPECT_EQ(get_replica(0).get_statistics().queries_run, 1);
+}
+
+TEST_F(LongOperationTest, LongCommandsGetTheirResults) {
+  start_shard();
+  for (int index = 1; index <= 10; ++index) EXPECT_EQ(append_item("200"), std::to_string(index));
+  EXPECT_EQ(get_replica(1).get_status().epoch, 1);
+}
+
+TEST_F(LongOperationTest, AHungPrimaryIsReplaced) {
+  start_shard();
+  start_call(open_plain_session(0), kListMethod, "60000");
+  simulation.run_for(4900ms);
+  EXPECT_EQ(get_replica(1).get_status().epoch, 1);
+  EXPECT_EQ(append_item("0"), "1");
+}
 
 }  // namespace
 }  // namespace crpc::replication::test

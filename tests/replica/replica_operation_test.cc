@@ -42,9 +42,9 @@ TEST_F(ReplicaOperationTest, OnlyReplicasAndOperatorsMayCallTheirMethods) {
   constexpr MethodId kConsensusMethod = 0xFF20;
   for (const ClusterKey& key : {keys[2], keys[3]}) {
     const Session caller = simulation.add_client({.credentials = key}).open_session(get_node(0));
-    for (const MethodId method :
-         {kConsensusMethod, MethodId{kConsensusMethod + 1}, MethodId{kConsensusMethod + 2}, kGetStatus.id,
-          kGetMetrics.id, kTransferPrimary.id, kRecoverShard.id})
+    for (const MethodId method : {kConsensusMethod, MethodId{kConsensusMethod + 1},
+                                  MethodId{kConsensusMethod + 2}, MethodId{kConsensusMethod + 3},
+                                  kGetStatus.id, kGetMetrics.id, kTransferPrimary.id, kRecoverShard.id})
       EXPECT_THAT(call_method(caller, method), HasSubstr("permission_denied/not_executed"));
   }
   EXPECT_TRUE(

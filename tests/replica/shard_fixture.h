@@ -69,6 +69,14 @@ class ShardFixture : public ::testing::Test {
     wait_until_healthy();
   }
 
+  /// For a state machine of a replica with one endpoint thread.
+  void consume_log_thread_time(Duration duration) {
+    for (std::size_t index = 0; index < kReplicaCount; ++index) {
+      if (Endpoint::get_current() == &get_node(index).get_endpoint(1))
+        get_node(index).consume_cpu_time(duration, 1);
+    }
+  }
+
   /// Each has a connection of its own.
   Session open_plain_session(std::size_t index) {
     return client->open_session(get_node(index), {.connection_index = ++connection_count});

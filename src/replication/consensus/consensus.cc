@@ -439,6 +439,10 @@ ConsensusRole Consensus::get_role() const { return implementation_->get_role(); 
 
 Epoch Consensus::get_epoch() const { return implementation_->process_.get_epoch(); }
 
+void Consensus::excuse_silence(Epoch epoch) {
+  if (epoch == get_epoch()) implementation_->process_.hear_primary(0);
+}
+
 std::optional<Address> Consensus::get_primary() const { return implementation_->process_.primary_address; }
 
 LogPosition Consensus::get_last_position() const { return implementation_->process_.log.get_last_position(); }

@@ -56,6 +56,8 @@ class Consensus {
   void handle_request(RequestToken token, const Buffer& request);
   void handle_response(const Buffer& response);
   void handle_store_reply(StoreRequestId id, const StoreReply& reply);
+  /// The primary of `epoch` is alive, but too busy to send a heartbeat. It postpones this replica's takeover.
+  void excuse_silence(Epoch epoch);
   /// Runs the timers, and the work that the inputs, the storage and the snapshots have made possible. Call it
   /// after any of these, and by the time that it returns. It is cheap when there is nothing to do.
   TimePoint poll(TimePoint now);

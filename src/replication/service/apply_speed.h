@@ -22,10 +22,10 @@ class ApplySpeed {
     return std::clamp<std::size_t>(kMaxApplyTime / call_time_, 1, 2 * recent_call_count_);
   }
 
-  /// One group, which may have been preempted, changes the estimate by a factor of two at most.
+  /// One group, which may have been preempted, changes the estimate only by a bounded factor.
   void record_group(std::size_t call_count, Duration duration) {
     const Duration sample = duration / static_cast<Duration::rep>(call_count);
-    call_time_ = std::max(std::clamp(sample, call_time_ / 2, call_time_ * 2), Duration(1));
+    call_time_ = std::max(std::clamp(sample, call_time_ / 2, call_time_ * 8), Duration(1));
     recent_call_count_ =
         std::max({call_count, recent_call_count_ - recent_call_count_ / 8, kMinRecentCallCount});
   }

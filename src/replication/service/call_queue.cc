@@ -10,8 +10,6 @@ namespace {
 
 /// A batch of this size takes no further call, and a free batch keeps no more storage.
 constexpr std::size_t kFullBatchBytes = std::size_t{32} << 10;
-/// The log thread sends no heartbeat while it applies a batch.
-constexpr std::size_t kFullBatchCalls = 64;
 /// A queued command cannot be refused any more, so a call needs this many times the backlog.
 constexpr int kBacklogFactor = 4;
 constexpr std::size_t kMaxFreeBatches = 64;
@@ -203,7 +201,7 @@ inline void CallQueue::hold_call(ServerCall& call, QueuedCall queued_call) noexc
   queued_call.id = socket_.hold_call(call);
   open_batch_->calls.push_back(queued_call);
   if (open_batch_->records.size() + open_batch_->queries.size() >= kFullBatchBytes ||
-      open_batch_->calls.size() == kFullBatchCalls) [[unlikely]]
+      open_batch_->calls.size() >= context_.serving.get_full_batch_call_count()) [[unlikely]]
     finish_batch();
 }
 

@@ -61,6 +61,7 @@ void CommandPipeline::publish_backlog() {
   if (gather_signal_.is_raised()) {
     for (const BatchRing* ring : rings_) call_count += ring->count_waiting_calls();
   }
+  serving_.set_full_batch_call_count(speed_.get_full_call_count());
   serving_.set_backlog(speed_.estimate_time(call_count));
 }
 
@@ -155,8 +156,9 @@ void CommandPipeline::apply_entry(const CommittedEntry& committed) {
     statistics_.commit_latency.record_duration(time_ - groups_.front().gather_time);
     finish_group(records);
   } else {
+    const std::uint64_t previous_count = statistics_.commands_applied;
     apply_without_calls(records);
-    time_ = clock_.get_time();
+    record_speed(std::max<std::size_t>(statistics_.commands_applied - previous_count, 1));
   }
   checksums_.record_entry(committed.index, previous_time, state_);
 }
@@ -199,8 +201,12 @@ void CommandPipeline::finish_group(ByteView records) {
     finish_oldest_batch(BatchOutcome::kApplied);
   }
   return_batches();
+  record_speed(group.call_count);
+}
+
+void CommandPipeline::record_speed(std::size_t call_count) {
   const TimePoint start_time = std::exchange(time_, clock_.get_time());
-  speed_.record_group(group.call_count, time_ - start_time);
+  speed_.record_group(call_count, time_ - start_time);
 }
 
 void CommandPipeline::abandon_batches(BatchOutcome outcome) {

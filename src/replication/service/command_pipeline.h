@@ -91,6 +91,7 @@ class CommandPipeline {
   void apply_without_calls(ByteView records);
   /// `records` are those of the oldest group's entry.
   void finish_group(ByteView records);
+  void record_speed(std::size_t call_count);
   void abandon_batches(BatchOutcome outcome);
   void finish_oldest_batch(BatchOutcome outcome);
   void return_batches();

@@ -43,6 +43,7 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
                  static_cast<ConsensusHost&>(*this), storage_.get(), endpoint_.get_time()),
       pipeline_(endpoint_, *consensus_, state_, checksums_, serving_, gather_signal_, statistics_),
       expiry_(options.resolution_timeout, options.election_timeout),
+      probe_(*consensus_, peers_, options.election_timeout),
       monitor_(assignment.address, *consensus_, checksums_, serving_, peers_, make_warning_callback()),
       shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,
                  endpoint_, mailbox_),
@@ -115,17 +116,20 @@ void LogThread::run_turn() {
   while (!state_tasks_.empty() && !snapshots_.is_state_lent) {
     const std::function<void()> task = std::move(state_tasks_.front());
     state_tasks_.pop_front();
-    run_callback(task);
+    run_work(task);
   }
 }
 
 TimePoint LogThread::advance_log(TimePoint now) {
+  probe_.poll(now);
   consensus_->poll(now);
   if (consensus_->get_role() == ConsensusRole::kFailed) throw Error(consensus_->get_status().refusal_reason);
   update_serving_period(now);
   TimePoint next_time = TimePoint::max();
   if (!snapshots_.is_state_lent) {
+    serving_.begin_work(now);
     if (pipeline_.apply_entries(now)) next_time = TimePoint{};
+    serving_.end_work(endpoint_.get_time());
     update_serving_period(now);
   }
   if (!snapshots_.is_state_lent && pipeline_.is_serving()) {
@@ -187,8 +191,14 @@ void LogThread::run_callback(const std::function<void()>& callback) const {
   }
 }
 
+void LogThread::run_work(const std::function<void()>& work) {
+  serving_.begin_work(endpoint_.get_time());
+  run_callback(work);
+  serving_.end_work(endpoint_.get_time());
+}
+
 void LogThread::run_state_task(std::function<void()> task) {
-  if (state_tasks_.empty() && !snapshots_.is_state_lent) return run_callback(task);
+  if (state_tasks_.empty() && !snapshots_.is_state_lent) return run_work(task);
   state_tasks_.push_back(std::move(task));
 }
 
@@ -224,6 +234,7 @@ void LogThread::request_leave() {
 
 void LogThread::handle_consensus_request(ServerCall call, const Buffer& request) {
   if (has_failed() || !is_started_) return call.refuse(serving_.get_refusal_reason());
+  probe_.record_peer_request();
   peer_calls_.emplace(++last_token_, std::move(call));
   consensus_->handle_request(last_token_, request);
   request_turn();

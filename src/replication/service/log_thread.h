@@ -4,6 +4,7 @@
 #include <deque>
 #include <unordered_map>
 
+#include "replication/service/busy_primary_probe.h"
 #include "replication/service/command_pipeline.h"
 #include "replication/service/connection_expiry.h"
 #include "replication/service/peer_monitor.h"
@@ -83,6 +84,7 @@ class LogThread final : private ConsensusHost {
   /// Returns the time of the next turn. Throws what stops the replica.
   TimePoint advance_log(TimePoint now);
   void update_serving_period(TimePoint now);
+  void run_work(const std::function<void()>& work);
   void publish_status(TimePoint now);
   void fail_replica(const std::string& reason);
   /// Takes no further part in the shard, and frees the log and the data directory.
@@ -112,6 +114,7 @@ class LogThread final : private ConsensusHost {
 
   CommandPipeline pipeline_;
   ConnectionExpiry expiry_;
+  BusyPrimaryProbe probe_;
   PeerMonitor monitor_;
   ShardMapService shard_map_;
   StatusPublisher publisher_;

@@ -16,6 +16,8 @@ inline constexpr MethodId kGetPeerReportMethod = 0xFF21;
 /// Carries a request of kConsensusMethod in fragments. The last to arrive gets its response, and the others
 /// an empty one.
 inline constexpr MethodId kConsensusFragmentMethod = 0xFF22;
+/// See BusyPrimaryProbe. It responds with one byte if so, and otherwise with none.
+inline constexpr MethodId kIsPrimaryBusyMethod = 0xFF23;
 
 /// The log thread's sessions to the other replicas: one per address and lane.
 class PeerSessions {

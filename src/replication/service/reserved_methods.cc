@@ -92,6 +92,13 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
                       });
   endpoint.register_method(kConsensusFragmentMethod, [this](ServerCall call) { handle_fragment(call); },
                            {.name = "replication.ConsensusFragment"});
+  const auto report_activity = [this, &endpoint](ServerCall call) {
+    if (!authorize_call(call)) return;
+    const bool is_busy = log_thread_.get_serving_state().is_primary_busy(
+        endpoint.get_time(), kMaxBusyTimeouts * options_.election_timeout);
+    call.respond(as_bytes(is_busy ? "1" : ""));
+  };
+  endpoint.register_method(kIsPrimaryBusyMethod, report_activity, {.name = "replication.IsPrimaryBusy"});
   register_log_method(endpoint, kGetPeerReportMethod, "replication.GetPeerReport", Callers::kAdministrators,
                       [this](ServerCall& call) { log_thread_.handle_report_request(std::move(call)); });
 

@@ -24,6 +24,29 @@ class ServingState {
     if (backlog != get_backlog()) backlog_.store(backlog, std::memory_order_relaxed);
   }
 
+  /// The most calls that a batch should have, because the log thread does nothing else while it applies one.
+  std::size_t get_full_batch_call_count() const {
+    return full_batch_call_count_.load(std::memory_order_relaxed);
+  }
+  void set_full_batch_call_count(std::size_t call_count) {
+    call_count = std::min(call_count, kMaxBatchCallCount);
+    if (call_count != get_full_batch_call_count())
+      full_batch_call_count_.store(call_count, std::memory_order_relaxed);
+  }
+
+  /// These two enclose the log thread's runs of application code.
+  void begin_work(TimePoint now) {
+    work_start_time_.store(now, std::memory_order_relaxed);
+    work_end_time_.store(TimePoint::max(), std::memory_order_release);
+  }
+  void end_work(TimePoint now) { work_end_time_.store(now, std::memory_order_relaxed); }
+  /// True if the replica serves, and its log thread has been in application code for less than
+  /// `max_duration`.
+  bool is_primary_busy(TimePoint now, Duration max_duration) const {
+    return get_period() != kNotServing && now < work_end_time_.load(std::memory_order_acquire) &&
+           now - work_start_time_.load(std::memory_order_relaxed) < max_duration;
+  }
+
   /// Counts a connection that has sent a call, unless its `counted_round` shows that it is included.
   void count_active_connection(std::uint64_t& counted_round) {
     const std::uint64_t round = round_.load(std::memory_order_relaxed);
@@ -55,9 +78,14 @@ class ServingState {
   }
 
  private:
+  static constexpr std::size_t kMaxBatchCallCount = 64;
+
   alignas(64) std::atomic<ServingPeriod> period_{kNotServing};
   std::atomic<Duration> backlog_{};
+  std::atomic<std::size_t> full_batch_call_count_{kMaxBatchCallCount};
   std::atomic<std::uint64_t> round_{1};
+  alignas(64) std::atomic<TimePoint> work_start_time_{};
+  std::atomic<TimePoint> work_end_time_{};
   alignas(64) std::atomic<std::uint64_t> active_connection_count_{0};
   mutable std::mutex mutex_;
   std::string shard_problem_;
