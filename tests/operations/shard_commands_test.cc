@@ -101,6 +101,43 @@ TEST_F(ShardCommandsTest, StatusShowsRolesAndLag) {
               HasSubstr("majority"));
 }
 
+TEST_F(ShardCommandsTest, StatusWithARejectedKeyReportsNoOutage) {
+  start_shard();
+  key_path = directory.get_path("other.key");
+  ClusterKey::generate().save_file(key_path);
+  const CommandResult result = run_with_key("cluster status", "");
+  EXPECT_EQ(result.exit_code, 2);
+  EXPECT_EQ(result.output, "");
+  EXPECT_THAT(result.error_output, HasSubstr("no replica accepts the key"));
+}
+
+TEST_F(ShardCommandsTest, StatusExplainsAReplicaWithAnotherStore) {
+  start_shard();
+  const std::string own_store = std::exchange(store, "file:" + directory.get_path("other-store"));
+  ASSERT_EQ(run_tool("cluster create", format_shard(0)).exit_code, 0);
+  replicas.erase(addresses[1]);
+  start_replica(addresses[1]);
+  store = own_store;
+  wait_for_status([](const nlohmann::json& shard) {
+    return shard["replicas"][1].value("reason", "").find("another cluster") != std::string::npos;
+  });
+  EXPECT_THAT(run_with_key("cluster status", "").output,
+              HasSubstr(addresses[1] + ": the shard is not created"));
+}
+
+TEST_F(ShardCommandsTest, MetricShowsThatALostStorePreventsTakeovers) {
+  start_shard();
+  const auto has_store_error = [this] {
+    replicas[addresses[0]]->send_signal(SIGUSR1);
+    return replicas[addresses[0]]->read_json()["replica_counters"].at("has_store_error") == 1;
+  };
+  EXPECT_FALSE(has_store_error());
+  std::filesystem::remove_all(directory.get_path("store"));
+  ASSERT_EQ(run_tool("cluster create", format_shard(0)).exit_code, 0);
+  wait_for_status([](const nlohmann::json& shard) { return shard["replicas"][0].contains("store_error"); });
+  EXPECT_TRUE(has_store_error());
+}
+
 TEST_F(ShardCommandsTest, TransferMovesThePrimary) {
   start_shard();
   const std::uint64_t update_count = run_load();

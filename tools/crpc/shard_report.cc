@@ -74,7 +74,10 @@ void print_shard_problems(const ShardReport& report) {
     if (const auto progress = find_progress(report, replica); progress && progress->copied_bytes > 0)
       print_problem(fmt::format("has received {} bytes of a snapshot", progress->copied_bytes));
     if (!replica.status) continue;
-    if (replica.status->role == ReplicaRole::kFailed) print_problem(replica.status->reason);
+    // Without a primary, the shard's reason above stands for those of its replicas.
+    if (replica.status->role == ReplicaRole::kFailed ||
+        (report.find_primary() != nullptr && replica.status->reason != replica.status->store_error))
+      print_problem(replica.status->reason);
     print_problem(replica.status->store_error);
   }
 }
@@ -153,15 +156,21 @@ std::vector<ShardReport> ClusterConnection::fetch_reports(
   for (const crpc::replication::ShardRecord& record : records)
     reports.push_back({record, list_replicas(record)});
   std::size_t pending_count = 0;
+  bool has_status = false;
+  std::string key_error;
   for (ShardReport& report : reports) {
     for (ReplicaReport& replica : report.replicas) {
       while (pending_count == kMaxPendingCount) endpoint_.run_once();
       ++pending_count;
-      const auto store_result = [&replica, &pending_count](const crpc::TypedResult<ReplicaStatus>& result) {
+      const auto store_result = [&](const crpc::TypedResult<ReplicaStatus>& result) {
         if (result.is_ok()) {
           replica.status = result.get_response();
+          has_status = true;
         } else {
           replica.error = fmt::format("{}: {}", to_string(result.status), result.error_message);
+          if (result.status == crpc::Status::kPermissionDenied ||
+              result.status == crpc::Status::kAuthenticationFailed)
+            key_error = fmt::format("{}: {}", replica.address.to_string(), replica.error);
         }
         --pending_count;
       };
@@ -170,6 +179,9 @@ std::vector<ShardReport> ClusterConnection::fetch_reports(
     }
   }
   while (pending_count > 0) endpoint_.run_once();
+  // The shards may be serving, so they must not be reported as down.
+  if (!has_status && !key_error.empty())
+    throw crpc::Error("no replica accepts the key of --key-file; " + key_error);
   return reports;
 }
 

@@ -41,7 +41,7 @@ class ClusterConnection {
 
   crpc::Session open_session(const crpc::replication::ShardRecord& record, const crpc::Address& address);
   const crpc::CallOptions& get_call_options() const { return call_options_; }
-  /// Asks the processes concurrently.
+  /// Asks the processes concurrently. Throws Error if those that answer all reject the key.
   std::vector<ShardReport> fetch_reports(const std::vector<crpc::replication::ShardRecord>& records);
 
  private:

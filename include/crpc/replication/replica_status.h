@@ -71,6 +71,7 @@ struct ReplicaStatus {
   X(is_primary, gauge, "1 while the replica is the primary and accepts calls")                     \
   X(is_ready, gauge, "1 while the replica is a current member")                                    \
   X(is_healthy, gauge, "1 while the replica is a primary with two current backups")                \
+  X(has_store_error, gauge, "1 while the store is unreachable or outdated, so no takeover works")  \
   X(member_changes, counter, "Changes of members that the replica has made")                       \
   X(store_errors, counter, "Requests to the configuration store that failed")                      \
   X(takeovers, counter, "Times that the replica became the primary")                               \

@@ -99,6 +99,7 @@ void StatusPublisher::publish_gauges(const ReplicaStatus& status, const Consensu
   statistics_.is_primary.set_value(status.is_serving);
   statistics_.is_ready.set_value(status.is_ready);
   statistics_.is_healthy.set_value(status.is_healthy);
+  statistics_.has_store_error.set_value(!status.store_error.empty());
   statistics_.commit_index.set_value(status.commit_index);
   statistics_.applied_index.set_value(status.applied_index);
   statistics_.lag_entries.set_value(lag_entries);
