@@ -77,8 +77,9 @@ TEST_F(FloodTest, ReplaysOfOneHelloCauseOneKeyExchange) {
 }
 
 TEST_F(FloodTest, ReplayedHellosAreBoundedAndEvictNoClient) {
-  for (const auto& [limits, replay_limit] :
+  for (const auto& [server_limits, replay_limit] :
        {std::pair(kLimits, 64U), {Limits{.max_connections = 66}, 65U}, {Limits{}, 256U}}) {
+    const Limits& limits = server_limits;  // Clang 14 cannot capture a structured binding.
     start_nodes({.limits = limits});
     const TrackedCall& existing = start_deferred_call();
     datagrams.clear();

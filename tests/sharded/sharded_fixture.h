@@ -64,8 +64,8 @@ class ShardedTest : public ::testing::Test {
 
   TrackedCall& submit_command(const Session& session, CallOptions options = {}, std::size_t request_bytes = 0,
                               std::size_t response_bytes = 0) {
-    TrackedCall& call =
-        calls_.emplace_back(TrackedCall{{{kFirstCallId + calls_.size(), 0, 1}, response_bytes}});
+    TrackedCall& call = calls_.emplace_back();
+    call.request = {{kFirstCallId + calls_.size() - 1, 0, 1}, response_bytes};
     options.on_resolution = [&call](const CallResult& result) { call.resolution = result; };
     call.id = session.call(kWholeBankMethod, encode_bank_request(call.request, request_bytes), options,
                            [&call](const CallResult& result) {

@@ -1,6 +1,7 @@
 #include "replication/consensus/status_report.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <vector>

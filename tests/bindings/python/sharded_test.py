@@ -29,7 +29,8 @@ def reserve_addresses(count: int) -> list[str]:
         sockets = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
         for udp_socket in sockets:
             udp_socket.bind((ip, 0))
-        return [f"{ip}:{udp_socket.getsockname()[1]}" for udp_socket in sockets]
+        ports = [udp_socket.getsockname()[1] for udp_socket in sockets]
+    return [f"{ip}:{port}" for port in ports]
 
 
 class Cluster:
@@ -111,7 +112,8 @@ def test_key_selects_the_same_shard_as_in_cpp() -> None:
     with crpc.Client(crpc.Credentials.make_insecure()) as client:
         session = client.open_sharded_session(reserve_addresses(1), "counter", shard_count=400)
         assert session.get_shard_for_key(12345) is session.get_shard(273)
-        for key in ("alice", b"alice", bytearray(b"alice")):
+        keys: list[str | bytes | bytearray] = ["alice", b"alice", bytearray(b"alice")]
+        for key in keys:
             assert session.get_shard_for_key(key) is session.get_shard(172)
         with pytest.raises(ValueError, match="key is -1"):
             session.get_shard_for_key(-1)
