@@ -27,7 +27,7 @@ made at once, so the table cannot separate them; the second raised takeovers per
 | An entry of an earlier epoch commits by counting | 0 of 20,000 | 0 of 15,000 |
 | Queries ignore the new members | 0 of 20,000 | 0 of 15,000 |
 
-The last two, and eight others, are caught by scripted scenarios instead. Random faults do not reach them, or too rarely for CI: the first needs three epochs with particular partial copies, and the second a move of two
+The last two, and nine others, are caught by scripted scenarios instead. Random faults do not reach them, or too rarely for CI: the first needs three epochs with particular partial copies, and the second a move of two
 replicas, a lost reply and a pause. So a passing run of seeds is no evidence about those rules.
 
 Two seeded bugs were dropped. A backup that commits beyond its matched entries stalled 10 of 35,000 runs, but changed no entry: the first batch from a new primary starts exactly at the first conflict.
@@ -43,6 +43,11 @@ The same lesson came a second time. The first million seeds had one failure of t
 - Faults follow events: a swap that was sent, a write of the record, a candidacy, a commit, a snapshot.
 - A partition can block only entries or chunks, so that logs diverge under a primary that keeps its role.
 - The limits are a few entries, and the batch size follows them, so that short runs compact, copy and send partial batches.
+
+## Result
+
+Seeds 5,000,000 to 5,999,999 pass, in five minutes on six cores: 63 million commands, 3.8 million takeovers, 3.0 million changes of members and 90,000 recoveries. An earlier run of them had one failure, whose
+cause is fixed, so they are not new to the code. All 37 seeded bugs are caught, 26 by a seed below 1,000 and 11 by a scenario.
 
 ## False alarms
 

@@ -98,7 +98,9 @@ void Candidacy::choose_log() {
   if (!is_takeover_quorum(record_, sealed)) return;
   if (best_position < get_commit_position(record_)) {
     phase_ = Phase::kAbandoned;  // More than one data directory is outdated.
-  } else if (best == nullptr) {
+    return;
+  }
+  if (best == nullptr) {
     phase_ = Phase::kAdopted;
   } else if (const std::optional<LogIndex> index = process_.log.find_fetch_index(best->response.log)) {
     phase_ = Phase::kFetching;
