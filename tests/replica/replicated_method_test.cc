@@ -131,6 +131,23 @@ TEST_F(ReplicatedMethodTest, TypedMethodsDecodeDispatchAndDecline) {
   EXPECT_EQ(get_replica(0).get_statistics().commands_applied, 1);
 }
 
+TEST_F(ReplicatedMethodTest, ANamedMethodAsOfAStubIsResolvedAfterATakeover) {
+  static constexpr Method<std::string, std::string> kNamed{derive_method_id("list.List/Append"),
+                                                           "list.List/Append"};
+  configure_replica = [](ListReplica& application) {
+    application.replica.register_command(kNamed);
+    application.machine.command_hook = [](Operation& command) { return command.get_method() != kNamed.id; };
+  };
+  start_shard();
+  EXPECT_EQ(kNamed.call_blocking(session, "a").get_response(), "1");
+  simulation.partition_one_way(get_node(0), *client);
+  const auto outcome = start_call(session, kNamed.id, "b");
+  simulation.run_for(2ms);
+  get_node(0).crash();
+  EXPECT_EQ(wait_for_outcome(outcome), "2");
+  EXPECT_EQ(get_replica(wait_for_primary()).get_statistics().calls_resolved, 1);
+}
+
 TEST_F(ReplicatedMethodTest, LargeCommandsAndResultsArriveIntact) {
   start_shard();
   std::string item(std::size_t{7} << 20, 'x');
