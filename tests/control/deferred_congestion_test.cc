@@ -44,7 +44,6 @@ class DeferredCongestion : public ControlTest {
     add_open_loop_clients(300, 80'000, kShape);
   }
 };
-using KnownIssueDeferredCongestion = DeferredCongestion;
 
 TEST_F(DeferredCongestion, WithheldCallsSucceedAgainAfterASpike) {
   run_spike(true);
@@ -58,16 +57,16 @@ TEST_F(DeferredCongestion, WithheldResponsesToManyClientsDoNotOverflowAShallowQu
   EXPECT_LT(compute_unknown_ratio(), 0.01);
 }
 
-TEST_F(KnownIssueDeferredCongestion, CallsSucceedAgainAfterASpike) {
+TEST_F(DeferredCongestion, CallsSucceedAgainAfterASpike) {
   run_spike(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_goodput(200ms, 1s), 2700), "goodput");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_failures(), 30), "count_failures");
+  EXPECT_GT(measure_goodput(200ms, 1s), 2700);
+  EXPECT_LT(count_failures(), 30);
 }
 
-TEST_F(KnownIssueDeferredCongestion, ManyClientsDoNotOverflowAShallowQueue) {
+TEST_F(DeferredCongestion, ManyClientsDoNotOverflowAShallowQueue) {
   start_incast(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_goodput(700ms, 300ms), 45'000), "goodput");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(compute_unknown_ratio(), 0.01), "unknown_ratio");
+  EXPECT_GT(measure_goodput(700ms, 300ms), 45'000);
+  EXPECT_LT(compute_unknown_ratio(), 0.01);
 }
 
 using LostOutcomes = ControlTest;
@@ -116,12 +115,12 @@ TEST_F(LostOutcomes, RandomLossOfScatteredOutcomesIsNoCongestion) {
   EXPECT_GT(measure_scattered_outcome_goodput(0.04), 27'000);
 }
 
-TEST(KnownIssue, SlowHandlersDoNotMakeTheRateOscillate) {
-  Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+TEST(LateOutcomes, SlowHandlersDoNotMakeTheRateOscillate) {
+  Star star;
   start_deferring_server(star, 30ms, kShallowQueue);
   star.add_open_loop_clients(30, 80'000, kShape);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(star.measure_goodput(1s, 4s), 35'000), "goodput");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(star.compute_unknown_ratio(), 0.15), "unknown_ratio");
+  EXPECT_GT(star.measure_goodput(1s, 4s), 35'000);
+  EXPECT_LT(star.compute_unknown_ratio(), 0.15);
 }
 
 TEST(KnownIssue, FewClientsOfSlowHandlersDoNotOverflowAShallowQueue) {

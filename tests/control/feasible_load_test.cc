@@ -60,33 +60,32 @@ INSTANTIATE_TEST_SUITE_P(, BurstsAfterSpike, ::testing::Values(500ms, 250ms), []
   return "Every" + std::to_string(instance.param / 1ms) + "Ms";
 });
 
-class FeasibleLoad : public ControlTest {
- protected:
-  /// One client's calls take a fifth longer than `late_timeout`. Another makes 2,000 calls of 20 ms in
-  /// bursts. Returns how many of those succeed.
-  std::uint64_t count_successes_beside_late_client(Duration late_timeout, Duration burst_period) {
-    constexpr std::uint32_t kSlowRequestBytes = 64;
-    server = &simulation.add_server([=](Endpoint& endpoint) {
-      endpoint.register_method(kSizedMethod, [&endpoint, late_timeout](ServerCall call) {
-        const Duration delay = call.request().size() == kSlowRequestBytes ? late_timeout * 6 / 5 : 20ms;
-        respond_after(endpoint, delay, std::move(call));
-      });
+/// One client's calls take a fifth longer than `late_timeout`. Another makes 2,000 calls of 20 ms in
+/// bursts. Returns how many of those succeed.
+std::uint64_t count_successes_beside_late_client(Star& star, Duration late_timeout, Duration burst_period) {
+  constexpr std::uint32_t kSlowRequestBytes = 64;
+  star.server = &star.simulation.add_server([=](Endpoint& endpoint) {
+    endpoint.register_method(kSizedMethod, [&endpoint, late_timeout](ServerCall call) {
+      const Duration delay = call.request().size() == kSlowRequestBytes ? late_timeout * 6 / 5 : 20ms;
+      respond_after(endpoint, delay, std::move(call));
     });
-    add_open_loop_clients(1, 50, {kSlowRequestBytes, 32, {.timeout = late_timeout}});
-    CallStream& stream = add_client();
-    stream.start_bursts(last_client->get_endpoint(), 200, burst_period);
-    simulation.run_for(10 * burst_period - 100ms);
-    return stream.ok_count;
-  }
-};
+  });
+  star.add_open_loop_clients(1, 50, {kSlowRequestBytes, 32, {.timeout = late_timeout}});
+  CallStream& stream = star.add_client();
+  stream.start_bursts(star.last_client->get_endpoint(), 200, burst_period);
+  star.simulation.run_for(10 * burst_period - 100ms);
+  return stream.ok_count;
+}
+
+using FeasibleLoad = ControlTest;
 
 TEST_F(FeasibleLoad, LateCallsOfOneClientRefuseNoCallOfAnother) {
-  EXPECT_EQ(count_successes_beside_late_client(50ms, 500ms), 2000U);
+  EXPECT_EQ(count_successes_beside_late_client(*this, 50ms, 500ms), 2000U);
   EXPECT_GT(workload.streams.front().failure_count, 200U);
 }
 
 TEST_F(FeasibleLoad, LongLateCallsOfOneClientRefuseNoCallOfAnother) {
-  EXPECT_EQ(count_successes_beside_late_client(500ms, 1s), 2000U);
+  EXPECT_EQ(count_successes_beside_late_client(*this, 500ms, 1s), 2000U);
   EXPECT_EQ(workload.streams.back().unknown_count, 0U);
 }
 
@@ -105,11 +104,14 @@ TEST_F(FeasibleLoad, SharedQueueLimitsTheCallsOfEachTimeout) {
   }
 }
 
-using KnownIssueFeasibleLoad = FeasibleLoad;
-
-TEST_F(KnownIssueFeasibleLoad, LateCallsWithTheSameTimeoutRefuseNoCallOfAnotherClient) {
-  const std::uint64_t ok_count = count_successes_beside_late_client(1s, 1s);
-  ASSERT_EQ(workload.streams.back().unknown_count, 0U);
+// About one seed in five shows this.
+TEST(KnownIssue, LateCallsWithTheSameTimeoutRefuseNoCallOfAnotherClient) {
+  std::uint64_t ok_count = 2000;
+  for (std::uint64_t seed = 1; seed <= 30 && ok_count == 2000; ++seed) {
+    Star star(/*isolated_endpoints=*/true, seed);
+    ok_count = count_successes_beside_late_client(star, 1s, 1s);
+    ASSERT_EQ(star.workload.streams.back().unknown_count, 0U);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ok_count, 2000U) << "slow calls count as a queue",
                           "slow calls count as a queue");
 }
@@ -139,10 +141,10 @@ TEST(OverloadEnd, FeasibleBurstsOfOneSessionSucceedAgainAfterASpike) {
 }
 
 // As above, but a deferred call keeps the session from becoming empty between the bursts.
-TEST(KnownIssue, LongCallDoesNotProlongTheOverloadOfItsSession) {
+TEST(OverloadEnd, LongCallDoesNotProlongTheOverloadOfItsSession) {
   constexpr MethodId kLongMethod = kSizedMethod + 1;
   const auto count_failures = [](bool shares_session) {
-    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    Star star;
     star.start_server({}, {.ingress_bits_per_second = 100e6});
     Endpoint& server = star.server->get_endpoint();
     server.register_method(kLongMethod,
@@ -165,7 +167,7 @@ TEST(KnownIssue, LongCallDoesNotProlongTheOverloadOfItsSession) {
   };
   ASSERT_EQ(count_failures(false), 0);
   const auto failure_count = count_failures(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 TEST_F(FeasibleLoad, FastMethodDoesNotEndTheLimitOfAnOverloadedOne) {
@@ -196,9 +198,9 @@ TEST_F(FeasibleLoad, FastMethodDoesNotEndTheLimitOfAnOverloadedOne) {
 }
 
 // A burst needs 700 ms of the server's thread.
-TEST(KnownIssue, LateCallsWithShortTimeoutsShedNoFeasibleBurstOfTheirSession) {
+TEST(OverloadScope, LateCallsWithShortTimeoutsShedNoFeasibleBurstOfTheirSession) {
   const auto count_failures = [](Duration other_timeout) {
-    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    Star star;
     star.start_inline_server(1ms);
     star.add_client();
     Endpoint& endpoint = star.last_client->get_endpoint();
@@ -211,7 +213,7 @@ TEST(KnownIssue, LateCallsWithShortTimeoutsShedNoFeasibleBurstOfTheirSession) {
   };
   ASSERT_EQ(count_failures(1s), 0U);
   const std::uint64_t failure_count = count_failures(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0U), "failure_count");
+  EXPECT_EQ(failure_count, 0U);
 }
 
 TEST_F(FeasibleLoad, OnlyTransferOfAServerSurvivesASlowStart) {

@@ -44,20 +44,15 @@ TEST_F(LargeMessageOverload, ShortTransfersOfManyConnectionsKeepTheLinkUseful) {
   EXPECT_GT(measure_short_transfer_goodput(40, {64 << 10, 32}), 350);
 }
 
-// Without shedding, the goodput is about 10, which the expected failure below would not detect.
-TEST_F(LargeMessageOverload, ShortResponsesOfManyConnectionsDoNotCollapse) {
-  EXPECT_GT(measure_short_transfer_goodput(40, {32, 64 << 10}), 150);
-  EXPECT_GT(measure_short_transfer_goodput(40, {4 << 10, 64 << 10}), 150);
-  EXPECT_GT(measure_short_transfer_goodput(40, {64 << 10, 64 << 10}, /*seed=*/1), 220);
+TEST_F(LargeMessageOverload, ShortResponsesOfManyConnectionsKeepTheLinkUseful) {
+  EXPECT_GT(measure_short_transfer_goodput(40, {32, 64 << 10}), 350);
+  EXPECT_GT(measure_short_transfer_goodput(40, {4 << 10, 64 << 10}), 350);
 }
 
-TEST(KnownIssue, ShortResponsesOfManyConnectionsKeepTheLinkUseful) {
-  for (const CallShape& shape :
-       {CallShape{32, 64 << 10}, CallShape{4 << 10, 64 << 10}, CallShape{64 << 10, 64 << 10}}) {
-    SCOPED_TRACE(shape.request_bytes);
-    const double goodput = measure_short_transfer_goodput(40, shape, /*seed=*/1);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 350), "goodput");
-  }
+TEST(KnownIssue, ShortTransfersInBothDirectionsKeepTheLinkUseful) {
+  const double goodput = measure_short_transfer_goodput(40, {64 << 10, 64 << 10}, /*seed=*/1);
+  ASSERT_GT(goodput, 220);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 350), "goodput");
 }
 
 TEST(KnownIssue, ShortTransfersOfHundredsOfConnectionsKeepTheLinkUseful) {
@@ -66,16 +61,16 @@ TEST(KnownIssue, ShortTransfersOfHundredsOfConnectionsKeepTheLinkUseful) {
 }
 
 // The server's link carries about 960 of the responses per second.
-TEST(KnownIssue, ShortResponsesWithShortTimeoutsKeepTheLinkUseful) {
+TEST(ShortResponses, ShortResponsesWithShortTimeoutsKeepTheLinkUseful) {
   const auto measure_with_rate = [](double calls_per_second) {
-    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    Star star;
     star.start_server({.latency = 5ms}, {.ingress_bits_per_second = 250e6, .egress_bits_per_second = 250e6});
     star.add_open_loop_clients(40, calls_per_second, {32, 30'000, {.timeout = 100ms}});
     return star.measure_goodput(1s, 1s);
   };
   ASSERT_GT(measure_with_rate(800), 700);
   const double goodput = measure_with_rate(4800);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 480), "goodput");
+  EXPECT_GT(goodput, 480);
 }
 
 /// One client makes 2,000 small calls per second beside the calls of `start_large_calls`, on a link of
@@ -218,9 +213,9 @@ TEST_F(LargeMessageOverload, LoneClientKeepsItsGoodputInAnOverloadOfRequests) {
 }
 
 // The 16 requests without a deadline stand for a backlogged stream. The link carries 29 requests per second.
-TEST(KnownIssue, OverloadOfRequestsBesideABacklogLeavesFewUnknown) {
+TEST(TransferShedding, OverloadOfRequestsBesideABacklogLeavesFewUnknown) {
   const auto count_unknown_calls = [](std::size_t backlog_count) {
-    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    Star star;
     star.start_server({}, {.ingress_bits_per_second = 100e6});
     star.add_client({400'000, 64, {.timeout = Duration::max()}}).start_closed_loop(backlog_count);
     CallStream& calls = star.workload.add_stream(star.last_client->open_session(*star.server), {400'000, 64});
@@ -230,7 +225,7 @@ TEST(KnownIssue, OverloadOfRequestsBesideABacklogLeavesFewUnknown) {
   };
   ASSERT_LT(count_unknown_calls(0), 10U);
   const auto unknown_count = count_unknown_calls(16);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(unknown_count, 10U), "unknown_count");
+  EXPECT_LT(unknown_count, 10U);
 }
 
 // A burst needs about 700 ms of the server's link.

@@ -68,5 +68,20 @@ TEST(OverloadScenario, BurstsOfManyClientsFailNoCallWithAShortTimeout) {
 
 TEST(OverloadScenario, HangingMethodFailsNoCallOfAnotherSession) { expect_goals_to_be_met("hanging-method"); }
 
+TEST(OverloadScenario, TransfersKeepTheirLinkUsefulBesideSmallCallsOfTheirMethod) {
+  for (const Direction direction : {Direction::kPush, Direction::kPull}) {
+    for (const std::uint32_t message_bytes : {40'000U, 200'000U}) {
+      SCOPED_TRACE(message_bytes);
+      expect_goals_to_be_met(make_transfer_load_scenario(
+          {.peer_count = 60, .timeout = std::chrono::milliseconds(300), .load_factor = 4},
+          {.direction = direction,
+           .bits_per_second = 250e6,
+           .queue_bytes = 150'000,
+           .shares_connection = true},
+          message_bytes));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace crpc::testing

@@ -96,7 +96,7 @@ TEST_F(ConnectionTest, PacedProbesKeepConnectionAliveAtShortestIdleTimeout) {
   simulation.set_default_link({.latency = 1ms, .mtu = 500});
   start_nodes({.tuning = {.idle_timeout = 100ms}});
   EXPECT_THAT(run_call(kEcho, make_payload(1 << 20), {.timeout = 20s}),
-              HasError(Status::kTimeout, Execution::kUnknown, "timeout"));
+              HasError(Status::kTimeout, Execution::kNotExecuted, "timeout"));
   EXPECT_EQ(get_server_statistics().connections_expired, 0U);
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }

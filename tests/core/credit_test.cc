@@ -80,8 +80,11 @@ TEST_F(CreditTest, RefusalIsReportedAtOnceButDoesNotFreeCreditsOfPush) {
     const TrackedCall& call = submit_call(kCustom, make_payload(1 << 20));
     deliver_datagram(wait_for_datagram());
     if (is_cancelled) session.cancel(call.id);
-    EXPECT_THAT(is_cancelled ? wait_for_resolution(call) : wait_for_completion(call),
-                match_refusal(Status::kUnknownMethod, ""));
+    // The last bytes of the request have not left, so a cancellation needs no answer.
+    EXPECT_THAT(wait_for_completion(call),
+                match_refusal(is_cancelled ? Status::kCancelled : Status::kUnknownMethod, ""));
+    wait_until([&] { return get_server_statistics().calls_refused > 0; });
+    simulation.run_for(50us);
     expect_credits_held_until_ack();
   }
 }

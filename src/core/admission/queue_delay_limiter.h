@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "core/admission/overload_detector.h"
+#include "core/admission/queue_monitor.h"
 
 namespace crpc::detail {
 
@@ -34,32 +34,28 @@ class QueueDelayLimiter {
     return call.wait + call.wait / 4 + std::min(call.handler_time, 4 * call.wait) >= call.time_remaining;
   }
 
-  bool is_overloaded(TimePoint now) const { return detector_.is_overloaded(now); }
-
-  Duration get_median_timeout() const { return detector_.get_median_timeout(); }
-
-  /// Calls wait until `time`: in a long queue, or in a client that was refused.
-  void record_backlog(TimePoint time) { min_idle_time_ = std::max(min_idle_time_, time + kMaxOverloadGap); }
+  bool is_overloaded(TimePoint now) const { return monitor_.is_overloaded(now); }
+  /// Of the calls that have met a queue, or zero.
+  Duration get_median_timeout() const { return median_timeout_; }
+  /// A client that was refused holds its calls until `time`.
+  void record_backlog(TimePoint time) { monitor_.record_backlog(time); }
 
   /// `queue_delay` is the wait of the queue's oldest call, which `call` may have overtaken.
   Verdict check_call(const QueuedCall& call, Duration queue_delay, TimePoint now) {
     const bool is_late = is_call_late(call);
     // Only the calls that meet a queue count for the median, or those between two bursts would set it.
-    if (!is_late && queue_delay < std::min(kMinQueueDelay, call.time_remaining / (2 * kMaxWaitDivisor)))
-        [[likely]] {
-      now >= min_idle_time_ ? detector_.record_idle_queue() : detector_.record_short_queue();
-      return Verdict::kRun;
-    }
-    detector_.record_timeout(call.time_remaining);
-    const Duration timeout = detector_.get_median_timeout();
-    if (queue_delay <= timeout / kMaxWaitDivisor) {
-      detector_.record_short_queue();
+    if (is_late || queue_delay >= std::min(kMinQueueDelay, call.time_remaining / (2 * kMaxWaitDivisor)))
+        [[unlikely]]
+      update_median(median_timeout_, call.time_remaining);
+    // A call that has spent its time elsewhere is late in any queue.
+    if (is_late && queue_delay > median_timeout_ / kMaxWaitDivisor) [[unlikely]] {
+      monitor_.record_late_call(std::max(median_timeout_, call.time_remaining), now);
     } else {
-      record_backlog(now);
-      is_late ? detector_.record_late_call(now) : detector_.record_long_queue(now);
+      monitor_.record_wait(queue_delay, now);
     }
     // A limit per call alone would starve the clients whose calls have waited in their own queues.
-    if (is_overloaded(now) && call.wait > std::max(timeout, call.time_remaining) / kMaxWaitDivisor)
+    if (monitor_.is_overloaded(call.time_remaining, now) &&
+        call.wait > std::max(monitor_.get_late_timeout(), call.time_remaining) / kMaxWaitDivisor)
       return Verdict::kOverloaded;
     return is_late ? Verdict::kLate : Verdict::kRun;
   }
@@ -67,12 +63,9 @@ class QueueDelayLimiter {
  private:
   /// A call whose datagram is lost passes the queue about three times: a PTO and a second round trip.
   static constexpr int kMaxWaitDivisor = 8;
-  /// Clients that collect and shed calls leave an overloaded queue empty for a few milliseconds at a time.
-  static constexpr Duration kMaxOverloadGap = std::chrono::milliseconds(10);
 
-  OverloadDetector detector_;
-  /// From this time on, a call that meets no queue ends an overload.
-  TimePoint min_idle_time_;
+  QueueMonitor<kMaxWaitDivisor> monitor_;
+  Duration median_timeout_{};
 };
 
 }  // namespace crpc::detail

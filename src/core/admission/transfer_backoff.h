@@ -13,9 +13,9 @@ namespace crpc::detail {
 /// Spaces the new transfers of a connection from a refusal until the server admits one. Small calls are not
 /// delayed.
 ///
-/// The server limits each direction separately, and its backlog refuses no short transfer. Long requests,
-/// short ones and calls with only a large response therefore each have a state, which `request_bytes`
-/// selects.
+/// The server limits each direction separately, and a long transfer may find no room where a short one does.
+/// Long requests, short ones and calls with only a large response therefore each have a state, which
+/// `request_bytes` selects.
 class TransferBackoff {
  public:
   bool is_active(std::size_t request_bytes) const {

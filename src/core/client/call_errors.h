@@ -16,9 +16,14 @@ inline CallError describe_queue_timeout(const Call& call) {
            call.get_timeout_us()}};
 }
 
-/// For a call that is_too_late to be sent.
-inline CallError describe_late_call(const Call& call, bool is_shedding) {
-  if (!is_shedding) return describe_queue_timeout(call);
+/// For a call that an overloaded session sheds. See CongestionController::get_heavy_loss_rate.
+inline CallError describe_shed_call(const Call& call, double heavy_loss_rate) {
+  if (heavy_loss_rate > 0) {
+    return {Status::kTimeout,
+            {"the path to the server loses {value}% of its datagrams: the call spent half of its timeout of "
+             "{limit} us in the client's queue",
+             static_cast<std::uint64_t>(100 * heavy_loss_rate), call.get_timeout_us()}};
+  }
   return {Status::kServerOverloaded,
           {"the server or the path is overloaded: the call spent half of its timeout of {value} us in the "
            "client's queue",

@@ -119,7 +119,6 @@ void CallExchange::query_call(DetachedCall& call) {
 }
 
 void CallExchange::start_push(DetachedCall& call) {
-  if (transfers_.empty()) shedder_.record_idle_transfers();
   set_state(call, CallState::kPushing);
   transfers_.start_push(call);
 }
@@ -141,11 +140,11 @@ void CallExchange::shed_oldest_calls(Duration smoothed_rtt, TimePoint now) {
 
 void CallExchange::shed_late_transfers(TimePoint now) {
   while (DetachedCall* call = transfers_.find_first_unsent_call()) {
-    if (!shedder_.is_transfer_too_late(*call, now)) return;
+    if (!shedder_.is_too_late(*call, Duration::zero(), now)) return;
     const DetachedCall& last_call = transfers_.get_last_unsent_call(call->priority);
-    if (shedder_.is_transfer_too_late(last_call, now) || last_call.deadline <= call->deadline) return;
-    LoadShedder::record_shed_transfer(*call, now);
-    const CallError error = describe_late_call(*call, true);
+    if (shedder_.is_too_late(last_call, Duration::zero(), now) || last_call.deadline <= call->deadline)
+      return;
+    const CallError error = shed_call(*call, now);
     queues_.fail_call(remove_unsent_transfer(*call), error);
   }
 }
@@ -165,6 +164,11 @@ void CallExchange::abandon_call(DetachedCall& call, const CallError& error, Time
   if (call.state == CallState::kPulling && call.awaits_resolution())
     completion.execution = Execution::kUnknown;
   if (completion.execution == Execution::kUnknown) {
+    // The last bytes of this request have never left, and now never will. The CANCEL still frees the server's
+    // memory. A smaller request may have been sent whole before the datagram size shrank.
+    if (call.state == CallState::kPushing && call.request_bytes > kMaxSmallMessageBytes &&
+        call.transfer->scheduler.get_unsent_bytes() > 0)
+      completion.execution = Execution::kNotExecuted;
     erase_call(deadlines_, call);
     call.state == CallState::kPulling ? transfers_.demote_pull(call) : query_call(call);
     report_outcome(call, completion, false, now);
@@ -290,15 +294,17 @@ void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, TimePoin
 }
 
 void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
-  std::uint32_t answer_count = 0;
+  std::uint32_t response_count = 0;
+  std::size_t response_bytes = 0;
   Completion success;
   calls_.window.prefetch_calls({frame.first_sequence, requests_.get_next_unsent()});
   visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
-    ++answer_count;
     if (answer.get_kind() != AnswerKind::kResponse || !calls_.is_requested(sequence)) [[unlikely]] {
       handle_answer(sequence, answer, now);
       return;
     }
+    ++response_count;
+    response_bytes += answer.get_entry_bytes();
     has_small_call_ = true;
     success.payload = answer.get_payload();
     Call& call = calls_.window[sequence];
@@ -309,12 +315,14 @@ void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
     delays_.record_outcome(call, success, now);
     queues_.postpone_callback(std::move(call), success.payload);
   });
-  predictor_.record_answers(answer_count, frame.payload_bytes);
+  predictor_.record_answers(response_count, response_bytes);
+  if (response_count > 0) record_outcome_delay(Duration::zero());
 }
 
 void CallExchange::handle_frame(const OutcomesFrame& frame, TimePoint now) {
   visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
     if (!handle_answer(sequence, answer, now)) return;
+    if (answer.get_kind() == AnswerKind::kResponse) predictor_.record_answers(1, answer.get_entry_bytes());
     releases_.release_call(sequence, answer.get_entry_bytes(), now);
   });
 }
@@ -342,6 +350,7 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
     if (call != nullptr && !consult_resolver(*call, answer, now)) return false;
   }
   if (kind != AnswerKind::kPending && calls_.is_requested(sequence)) {
+    record_outcome_delay(Duration::zero());
     record_refusal(calls_.window[sequence], answer, now);
     end_call(calls_.window[sequence], describe_answer(calls_.window[sequence], answer), now);
     return true;
@@ -418,10 +427,17 @@ void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
 
 void CallExchange::record_outcome(const DetachedCall& call, std::size_t transfer_bytes, TimePoint now) {
   predictor_.record_response(call.method, transfer_bytes);
-  if (call.pending_time == TimePoint{}) return;
+  if (call.pending_time == TimePoint{}) return record_outcome_delay(Duration::zero());
+  record_outcome_delay(now - call.pending_time);
   poller_.record_outcome(call, now);
   delays_.end_deferral(call, now);
   poll_stall_detector_.record_progress();
+}
+
+void CallExchange::record_outcome_delay(Duration sample) {
+  // Bounds the duration of a congestion control round beside long polls.
+  constexpr Duration kMaxOutcomeDelay = std::chrono::milliseconds(50);
+  outcome_delay_ += (std::min(sample, kMaxOutcomeDelay) - outcome_delay_) / 16;
 }
 
 void CallExchange::handle_frame(const TimingFrame& frame, TimePoint /*now*/) {

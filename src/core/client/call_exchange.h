@@ -76,8 +76,9 @@ class CallExchange {
   const LoadShedder& get_shedder() const { return shedder_; }
   /// Returns the error of a call that is_too_late to be sent.
   CallError shed_call(const Call& call, TimePoint now) {
+    if (shedder_.is_overloaded(call, now)) return describe_shed_call(call, shedder_.get_heavy_loss_rate());
     shedder_.record_failure(call, now);
-    return describe_late_call(call, shedder_.is_overloaded(call, now));
+    return describe_queue_timeout(call);
   }
   /// Fails the oldest unsent calls as far as they are too late to be sent.
   void shed_oldest_calls(Duration smoothed_rtt, TimePoint now);
@@ -132,8 +133,8 @@ class CallExchange {
   /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`.
   void write_bulk_frames(PacketBuilder& builder, std::size_t max_pull_bytes) {
     shed_late_transfers(builder.get_time());
-    if (!releases_.has_frames() || releases_.write_frames(builder))
-      transfers_.write_frames(builder, max_pull_bytes, shedder_.has_transfer_overload(builder.get_time()));
+    if (!transfers_.empty() && (!releases_.has_frames() || releases_.write_frames(builder)))
+      transfers_.write_frames(builder, max_pull_bytes);
   }
   /// Writes copies of the oldest unanswered requests and queries. The probe's ack settles the originals.
   void write_probe_frames(PacketBuilder& builder);
@@ -169,6 +170,9 @@ class CallExchange {
   DelayRecorder& get_delays() { return delays_; }
   TransferSet& get_transfers() { return transfers_; }
   const TransferSet& get_transfers() const { return transfers_; }
+  bool has_pending_calls() const { return poller_.has_pending_calls(); }
+  /// Returns the mean time from the ack of a request to its outcome. An inline answer counts as zero.
+  Duration get_outcome_delay() const { return outcome_delay_; }
   std::size_t get_call_count() const { return call_count_; }
   std::size_t get_unsent_count() const { return requests_.get_unsent_count(); }
   std::uint64_t get_next_sequence() const { return calls_.window.get_end(); }
@@ -280,6 +284,7 @@ class CallExchange {
   /// Returns the transmitted call `sequence` as a DetachedCall, or null if its outcome is known.
   DetachedCall* find_open_call(std::uint64_t sequence);
   void record_outcome(const DetachedCall& call, std::size_t transfer_bytes, TimePoint now);
+  void record_outcome_delay(Duration sample);
 
   /// Returns the number of the item's sequences or bytes that have not had their effect.
   std::size_t count_missing(const SentItem& item, bool is_acked);
@@ -322,6 +327,7 @@ class CallExchange {
   CallResolver* resolver_ = nullptr;
   std::uint64_t connection_id_ = 0;
 
+  Duration outcome_delay_{};
   bool has_small_call_ = false;
   bool is_stalled_ = false;
   StallDetector watermark_stall_detector_;

@@ -117,7 +117,7 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   if (call.extras != nullptr) prefetch_for_write(call.extras, sizeof(CallExtras));
   unlink_element<DeadlineTag>(call);
   erase_call(other_deadlines_, call);
-  if (--session.queued_count == 0) session.overload_detector.record_short_queue();
+  --session.queued_count;
   if (--session.peer->queued_count == 0) set_exemption_share(*session.peer, false);
   session.peer->queued_bytes -= call.get_queued_bytes();
   if (call.is_returned) {

@@ -108,8 +108,6 @@ class CallQueues {
     --call.session->used_slot_count;
     --statistics_.slots_in_use;
     if (call.session->queued_count > 0) update_readiness(*call.session);
-    if (call.session->used_slot_count + call.session->queued_count == 0)
-      call.session->overload_detector.record_idle_queue();
   }
   /// `call` has become deferred, or has ceased to be.
   static void count_deferred_call(const Call& call, bool is_deferred) {

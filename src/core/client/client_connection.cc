@@ -227,6 +227,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   const bool is_reordered = header.packet_number < packets.get_highest();
   const bool has_gap = header.packet_number > packets.get_highest() + 1;
   link_->recovery.record_reply(header.packet_number, packets.get_highest(), arrival_time);
+  link_->scheduler.record_reply(header.packet_number, packets.get_highest());
   if (has_gap) {
     link_->exchange.record_missing_reply();
     link_->mtu.record_missing_reply(now);

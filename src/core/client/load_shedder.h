@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-
 #include "core/client/peer.h"
 
 namespace crpc::detail {
@@ -16,7 +14,7 @@ class LoadShedder {
            (call.deadline - now < smoothed_rtt * 3 / 2 || is_overloaded(call, now));
   }
   bool is_overloaded(const Call& call, TimePoint now) const {
-    return (awaits_slot(call) ? call.session->overload_detector : detector_).is_overloaded(now) ||
+    return call.session->queue_monitor.is_overloaded(call.deadline - call.submit_time, now) ||
            retry_time_ - std::max(call.submit_time, refusal_time_) > (call.deadline - call.submit_time) / 2;
   }
 
@@ -27,62 +25,29 @@ class LoadShedder {
     retry_time_ = retry_time;
   }
 
-  /// `call` has expired in the client, was too late to be sent, or was refused because of an overload. The
-  /// last may concern one method only, so it counts only for the call's session and the connection's
-  /// transfers.
+  /// `call` has expired in the client, was too late to be sent, or was refused because of an overload.
   void record_failure(const Call& call, TimePoint now) {
     if (!has_spent_half_of_timeout(call, now)) return;
-    if (call.is_transferring()) record_late_transfer(call, now);
-    if (call.is_transmitted && !awaits_slot(call)) return;
-    record_late_call(awaits_slot(call) ? call.session->overload_detector : detector_, call, now);
+    has_had_late_call_ = true;
+    call.session->queue_monitor.record_late_call(call.deadline - call.submit_time, now);
   }
-
-  bool has_transfer_overload(TimePoint now) const { return transfer_detector_.is_overloaded(now); }
-  /// As is_too_late, for a call that has its slot and waits behind other transfers. The lateness of calls
-  /// with another priority or a much shorter timeout says nothing about it.
-  bool is_transfer_too_late(const Call& call, TimePoint now) const {
-    const LateTransfers& late = late_transfers_[static_cast<std::size_t>(call.priority)];
-    return has_spent_half_of_timeout(call, now) && has_transfer_overload(now) && now < late.end_time &&
-           (call.deadline - call.submit_time) / 2 <= late.timeout;
+  /// See CongestionController::get_heavy_loss_rate. It explains a queue better than an overload does.
+  double get_heavy_loss_rate() const { return heavy_loss_rate_; }
+  void set_heavy_loss_rate(double loss_rate) { heavy_loss_rate_ = loss_rate; }
+  /// While this is false, small calls skip record_transmission, which reads a cold cache line of the session.
+  bool has_had_late_call() const { return has_had_late_call_; }
+  /// `call` is transmitted for the first time.
+  static void record_transmission(const Call& call, TimePoint now) {
+    call.session->queue_monitor.record_wait(now - call.submit_time, now);
   }
-  /// If calls wait for slots, the session's queue would have shed one instead. It prolongs no other overload,
-  /// which beside a backlogged stream would never end.
-  static void record_shed_transfer(const Call& call, TimePoint now) {
-    if (awaits_slot(call)) record_late_call(call.session->overload_detector, call, now);
-  }
-  void record_idle_transfers() { transfer_detector_.record_idle_queue(); }
 
  private:
-  /// The longest timeout that transfers of one priority have recently missed, and until when that counts.
-  struct LateTransfers {
-    Duration timeout{};
-    TimePoint end_time;
-  };
-
-  void record_late_transfer(const Call& call, TimePoint now) {
-    record_late_call(transfer_detector_, call, now);
-    LateTransfers& late = late_transfers_[static_cast<std::size_t>(call.priority)];
-    const Duration timeout = call.deadline - call.submit_time;
-    if (now >= late.end_time || timeout >= late.timeout / 2) late = {timeout, add_saturating(now, timeout)};
-  }
-  static void record_late_call(OverloadDetector& detector, const Call& call, TimePoint now) {
-    detector.record_timeout(call.deadline - call.submit_time);
-    detector.record_late_call(now);
-  }
   static bool has_spent_half_of_timeout(const Call& call, TimePoint now) {
     return call.deadline - now < now - call.submit_time;
   }
-  /// The lateness of such a call says nothing about the connection's other sessions.
-  static bool awaits_slot(const Call& call) {
-    return call.session->used_slot_count + call.session->queued_count > call.session->slot_limit;
-  }
 
-  /// Of the calls that wait for the connection.
-  OverloadDetector detector_;
-  /// Of the calls that wait in its TransferSet.
-  OverloadDetector transfer_detector_;
-  /// By Priority.
-  std::array<LateTransfers, 3> late_transfers_;
+  bool has_had_late_call_ = false;
+  double heavy_loss_rate_ = 0;
   TimePoint refusal_time_;
   TimePoint retry_time_;
 };

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "core/admission/overload_detector.h"
+#include "core/admission/queue_monitor.h"
 #include "core/client/call_resolver.h"
 #include "core/client/connection_count_controller.h"
 #include "core/path/name_state.h"
@@ -146,8 +146,8 @@ struct alignas(64) ClientSession : SessionBackend {
   std::uint64_t pinned_incarnation = 0;
   /// Set before the session is opened. Such sessions have peers of their own, so a redirect moves no other.
   bool follows_redirects = false;
-  /// Of the calls that wait for its slots. See LoadShedder.
-  OverloadDetector overload_detector;
+  /// Of the wait from submission to the first transmission. See LoadShedder.
+  QueueMonitor<2> queue_monitor;
 };
 
 template <ReadyHook ClientSession::*kHook>

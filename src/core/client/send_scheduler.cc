@@ -43,6 +43,17 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time, Dur
       std::clamp(get_small_pacer().limits.window_bytes, kFullBatchBytes, kMaxUnsentBytes));
 }
 
+// A late outcome belongs to no packet of the client, so only the server's packet numbers show its loss.
+void SendScheduler::record_reply(std::uint64_t packet_number, std::uint64_t highest_packet_number) {
+  CongestionController& flow = flows_[TrafficClass::kSmall];
+  flow.set_outcome_delay(exchange_.get_outcome_delay());
+  exchange_.get_shedder().set_heavy_loss_rate(flow.get_heavy_loss_rate());
+  if (!exchange_.has_pending_calls()) return;
+  // A reordered packet has an advance of zero, which cancels the loss that its gap has counted.
+  const auto advance = static_cast<double>(packet_number - std::min(packet_number, highest_packet_number));
+  flow.record_delivery(PathDirection::kToClient, advance, advance - 1);
+}
+
 void SendScheduler::expedite_late_call() {
   Pacer& pacer = flows_[TrafficClass::kSmall].get_pacer();
   if (pacer.limits.ack_gap_ns_per_byte == 0) [[likely]]
@@ -236,7 +247,7 @@ TimePoint SendScheduler::get_bulk_time() const {
   const TimePoint time =
       std::max(flows_.get_pacer(TrafficClass::kBulk).get_departure_time(), next_bulk_time_);
   const bool is_yielding =
-      yielding_sequence_ && yielding_sequence_ == exchange_.get_transfers().find_first_long_pull();
+      yielding_sequence_ && yielding_sequence_ == exchange_.get_transfers().find_first_long_transfer();
   return is_yielding ? std::max(time, yield_end_time_) : time;
 }
 
@@ -268,9 +279,9 @@ void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
 
   const auto byte_count = static_cast<std::int64_t>(pacer.get_bytes_in_flight() - previous_bytes);
   next_bulk_time_ = now + get_bulk_interval(now) * byte_count / std::int64_t{kMaxBatchBytes};
-  // A yielding response pulls only to learn when it may continue, and keeps its window for then.
+  // A yielding transfer sends only to learn when it may continue, and keeps its window for then.
   if (is_yield_requested() && byte_count > 0) {
-    yielding_sequence_ = exchange_.get_transfers().find_first_long_pull();
+    yielding_sequence_ = exchange_.get_transfers().find_first_long_transfer();
     yield_end_time_ = now + compute_yield_gap(pacer.limits.max_gap);
   }
 }

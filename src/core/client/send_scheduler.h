@@ -25,6 +25,8 @@ class SendScheduler {
         mtu_(mtu) {}
 
   void handle_ack(const AckHeader& ack, TimePoint arrival_time, Duration hold_duration);
+  /// The server's packet `packet_number` has arrived, after `highest_packet_number`.
+  void record_reply(std::uint64_t packet_number, std::uint64_t highest_packet_number);
   /// Follows loss detection. Shortens the ack gap if the next small call has spent half of its timeout.
   void expedite_late_call();
   /// Tells the flows that they have no calls, if that is so. Call it after the frames of an ack.

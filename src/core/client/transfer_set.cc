@@ -4,6 +4,7 @@
 #include <new>
 
 #include "core/client/delay_recorder.h"
+#include "core/client/load_shedder.h"
 
 namespace crpc::detail {
 namespace {
@@ -275,7 +276,7 @@ TransferSet::Demand TransferSet::get_demand() const {
   return {};
 }
 
-void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_bytes, bool is_overloaded) {
+void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_bytes) {
   // A request that fits an entry is pushed only for its allowance, and its response may be small. Behind a
   // higher priority it therefore leaves at once, without an allowance, as a small call would.
   const int min_priority = transfers_.back().transfer->rank / 2;
@@ -300,11 +301,13 @@ void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_byte
     write_transfer(builder, *std::min_element(transfers_.begin(), transfers_.end(), is_older), pull_budget);
   }
   // A request far shorter than its response would leave early, and its call would time out behind the pulls.
-  const bool has_pull_backlog = is_overloaded && get_demand().is_pull;
+  const bool has_pull_backlog = get_demand().is_pull;
   const auto serve_call = [&](DetachedCall& call) {
-    const bool must_wait = has_pull_backlog && is_unsent(call) &&
-                           !predictor_.has_mixed_responses(call.method) &&
-                           predictor_.predict_transfer_bytes(call.method) / 2 > call.request_bytes;
+    const bool must_wait =
+        has_pull_backlog && is_unsent(call) &&
+        call.session->queue_monitor.is_overloaded(call.deadline - call.submit_time, builder.get_time()) &&
+        !predictor_.has_mixed_responses(call.method) &&
+        predictor_.predict_transfer_bytes(call.method) / 2 > call.request_bytes;
     return must_wait || write_transfer(builder, call, pull_budget);
   };
   const int long_rank = transfers_.front().transfer->rank & ~1;
@@ -384,6 +387,7 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
     calls_.assign_sequence(call);
     if (call.is_timed()) call.record_transmission(builder.get_paced_time(), builder.get_time());
     call.is_transmitted = true;
+    LoadShedder::record_transmission(call, builder.get_time());
     ++context_.statistics.calls_transmitted;
     add_duration(call.session->peer->statistics->queue_nanoseconds, builder.get_time() - call.submit_time);
     backoff_.record_new_transfer(call.request_bytes, builder.get_time());

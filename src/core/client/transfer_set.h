@@ -73,10 +73,10 @@ class TransferSet {
   };
   /// Describes the transfer that write_frames would serve first.
   Demand get_demand() const;
-  /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`. If `is_overloaded`, a call
-  /// whose predicted response is over twice its request waits unsent behind pulls, so it can still be shed.
-  /// That excludes a method with small responses too.
-  void write_frames(PacketBuilder& builder, std::size_t max_pull_bytes, bool is_overloaded);
+  /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`. A call of an overloaded
+  /// session waits unsent behind pulls if its predicted response is over twice its request, so it can still
+  /// be shed. That excludes a method with small responses too.
+  void write_frames(PacketBuilder& builder, std::size_t max_pull_bytes);
 
   /// Returns when run_timers next has work.
   TimePoint get_timer_time() const { return std::min(allocation_retry_time_, backoff_.get_end_time()); }
@@ -86,13 +86,13 @@ class TransferSet {
   /// Includes the calls that are between their request and their response.
   std::size_t count_calls() const { return transfer_count_; }
   bool empty() const { return transfers_.empty(); }
-  /// Returns the sequence of the first transfer, if that is a response of over kMaxShortTransferBytes.
-  std::optional<std::uint64_t> find_first_long_pull() const {
-    if (empty()) return std::nullopt;
+  /// Returns the sequence of the first transfer, if that has started and has over kMaxShortTransferBytes.
+  std::optional<std::uint64_t> find_first_long_transfer() const {
+    if (empty() || !transfers_.front().has_sequence()) return std::nullopt;
     const DetachedCall& call = transfers_.front();
-    if (call.state != CallState::kPulling || call.transfer->response_bytes <= kMaxShortTransferBytes)
-      return std::nullopt;
-    return call.sequence;
+    const std::size_t byte_count =
+        call.state == CallState::kPulling ? call.transfer->response_bytes : call.request_bytes;
+    return byte_count > kMaxShortTransferBytes ? std::optional(call.sequence) : std::nullopt;
   }
   /// Returns the response bytes that were pulled and are expected to arrive.
   std::size_t get_pulled_bytes() const { return pulled_bytes_; }

@@ -147,7 +147,7 @@ void CongestionController::record_ack(AckSample sample) {
   round_.acked_bytes += sample.acked_bytes;
   round_.max_bytes_in_flight = std::max(round_.max_bytes_in_flight, sample.max_bytes_in_flight);
 
-  if (sample.send_time >= round_.start_time) complete_round(sample);
+  if (sample.send_time >= round_.start_time + outcome_delay_) complete_round(sample);
   if (prober_.start_due_probe(sample, round_time_, is_incast())) join_probe();
   prober_.record_ack(sample, get_max_delay());
   pacer_.apply_ack_gap(sample.acked_bytes, sample.now);
@@ -179,7 +179,8 @@ bool CongestionController::measure_round(const AckSample& sample) {
   host_delay_ = std::max(1e-3, to_microseconds(sample.ack_delay + sample.client_delay));
 
   const Duration elapsed = sample.now - round_.start_time;
-  const double cycle_time = std::max(1.0, to_microseconds(sample.now - sample.send_time) + ack_gap_);
+  const double cycle_time =
+      std::max(1.0, to_microseconds(sample.now - sample.send_time + outcome_delay_) + ack_gap_);
   double duration = std::max(1.0, to_microseconds(elapsed));
   bool was_idle = has_been_idle_ && duration > kIdleRounds * cycle_time;
   if (was_idle) losses_.clear_rates();
@@ -279,6 +280,13 @@ void CongestionController::detect_cross_traffic(double total_rate) {
   peak_rate_.reset_rate(link_rate);
 }
 
+double CongestionController::get_heavy_loss_rate() const {
+  const double loss_rate = losses_.get_mean_rate();
+  return loss_rate > kMaxRandomLossRate && get_own_queue_bytes() <= share_.fraction * kBaseTargetBytes
+             ? loss_rate
+             : 0;
+}
+
 double CongestionController::get_max_delay() const {
   return kMaxDelayIncrease * std::max({target_delay_, delay_, 1.0});
 }
@@ -329,13 +337,16 @@ double CongestionController::compute_growth(bool is_window_used) {
   const double surplus =
       is_queue_short ? 0 : std::max(0.0, 1 - kFairnessTolerance / std::min(allowed_ratio, delivery_ratio));
   const double free_bytes = target_.get_bytes() - rate_ * delay_;
-  return kGain * free_bytes / window_ + kFairnessGain * (deficit - surplus) +
+  const double outstanding_bytes = window_ + rate_ * to_microseconds(outcome_delay_);
+  return kGain * free_bytes / outstanding_bytes + kFairnessGain * (deficit - surplus) +
          kAcceleration * std::max(0.0, short_queue_rounds_ - kAccelerationDelayRounds) /
              std::max(0.5, delivery_ratio);
 }
 
 double CongestionController::compute_max_ack_gap(const AckSample& sample) const {
   if (limited_rounds_ == 0) return 0;
+  // Small calls outside an incast keep one datagram per round trip under a loss that comes without a queue.
+  if (traffic_class_ == TrafficClass::kSmall && !is_incast() && get_heavy_loss_rate() > 0) return 0;
   double client_count = sample.client_count;
   // A transfer waits for one gap per datagram, so it cannot afford to count clients that hardly use the link.
   if (traffic_class_ == TrafficClass::kBulk)

@@ -23,6 +23,9 @@ class CongestionController {
     counts.datagram_count += datagram_count;
     counts.lost_count += lost_count;
   }
+  /// The answers cross the network `delay` after the acks of their requests, so a round lasts that much
+  /// longer.
+  void set_outcome_delay(Duration delay) { outcome_delay_ = delay; }
   /// The flow has no calls.
   void record_idle_state() {
     has_been_idle_ = true;
@@ -41,6 +44,9 @@ class CongestionController {
   double get_path_loss_rate() const {
     return losses_.has_full_sample() && !is_incast() ? losses_.get_mean_rate() : 0;
   }
+  /// Returns the loss rate if that is high enough to shrink the window although the flow sees no queue, and
+  /// otherwise zero.
+  double get_heavy_loss_rate() const;
   /// True if the flow is cwnd-limited, or shares its link with the senders of an incast.
   bool is_congested() const { return limited_rounds_ > 0 || is_incast(); }
   /// True if equal shares of the link need longer gaps than the timeouts allow.
@@ -105,6 +111,7 @@ class CongestionController {
   bool has_resumed_ = false;
   TimePoint ack_time_;
   Duration smoothed_rtt_{};
+  Duration outcome_delay_{};
   Round round_;
   /// Of the current round, by PathDirection.
   std::array<DeliveryCounts, 2> deliveries_;

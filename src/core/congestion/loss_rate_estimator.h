@@ -19,8 +19,8 @@ class LossRateEstimator {
       sample_count = std::min(kMaxSampleCount, sample_count + count);
       // The threshold avoids slow subnormal arithmetic.
       if (lost_count == 0 && rate < 1e-4) continue;
-      rate += (lost_count - count * rate) / std::max(count, sample_count);
-      if (lost_count == 0) continue;
+      rate = std::max(0.0, rate + (lost_count - count * rate) / std::max(count, sample_count));
+      if (lost_count <= 0) continue;
       round_fraction_ = std::max(round_fraction_, lost_count / count);
       current_rate_ = std::max(current_rate_, rate);
     }

@@ -50,10 +50,9 @@ bool AdmissionController::refuse_for_overload(ServerConnection& connection, cons
   return true;
 }
 
-RefusalReason AdmissionController::check_backlog(bool is_connection_slow, TransferBacklog& backlog,
-                                                 std::size_t message_bytes, double expected_demand) const {
-  return message_bytes <= kMaxShortTransferBytes || !is_connection_slow ||
-                 backlog.admit_transfer(expected_demand, now_)
+RefusalReason AdmissionController::check_backlog(TransferBacklog& backlog, std::size_t message_bytes,
+                                                 std::size_t own_count, double expected_demand) const {
+  return message_bytes < kMinTrackedTransferBytes || backlog.admit_transfer(expected_demand, own_count, now_)
              ? RefusalReason::kNone
              : RefusalReason::kTransferBacklog;
 }
@@ -67,8 +66,8 @@ RefusalReason AdmissionController::check_push(ServerConnection& connection, Meth
     connection.transfers.is_slow = true;
     return RefusalReason::kMemoryLimit;
   }
-  return check_backlog(connection.transfers.is_slow && !is_control_method(method), shared_state_.pushes,
-                       message_bytes);
+  if (!connection.transfers.is_slow || is_control_method(method)) return RefusalReason::kNone;
+  return check_backlog(shared_state_.pushes, message_bytes, connection.transfers.active_count);
 }
 
 // Responses without a reservation count only when memory is scarce, because they rarely exist all at once.
@@ -83,7 +82,7 @@ bool AdmissionController::has_response_memory(const ServerConnection& connection
 }
 
 RefusalReason AdmissionController::check_pull(ServerConnection& connection, RegisteredMethod& method,
-                                              std::size_t request_bytes) {
+                                              std::size_t request_bytes, Duration time_remaining) {
   if (!has_response_memory(connection, method)) {
     connection.transfers.is_slow = true;
     return RefusalReason::kResponseMemoryLimit;
@@ -94,8 +93,12 @@ RefusalReason AdmissionController::check_pull(ServerConnection& connection, Regi
   // A call with a long request uses both directions, so its latest transfer in either one decides.
   const bool is_slow = connection.transfers.is_slow ||
                        (connection.transfers.has_slow_response && request_bytes <= kMaxShortTransferBytes);
-  return check_backlog(is_slow, shared_state_.pulls, response_bytes,
-                       BacklogLimiter::compute_rate(expected_bytes, method.latest_time_remaining));
+  if (!is_slow) return RefusalReason::kNone;
+  // A client sheds its own queue of transfers, but does not foresee a long response.
+  const std::size_t own_count =
+      response_bytes <= kMaxShortTransferBytes ? connection.transfers.active_count : 0;
+  return check_backlog(shared_state_.pulls, response_bytes, own_count,
+                       compute_rate(expected_bytes, time_remaining));
 }
 
 void AdmissionController::track_transfer(ServerConnection& connection, SideEntry& entry,

@@ -106,7 +106,8 @@ class AdmissionController {
     return RefusalReason::kNone;
   }
   /// For a `method` with large responses.
-  RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method, std::size_t request_bytes);
+  RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method, std::size_t request_bytes,
+                           Duration time_remaining);
   /// True if a new call of `method` is expected to find memory for its large response.
   bool has_response_memory(const ServerConnection& connection, const RegisteredMethod& method) const;
   RefusalReason check_push(ServerConnection& connection, MethodId method, std::size_t message_bytes);
@@ -115,17 +116,11 @@ class AdmissionController {
 
   /// Starts to track the large request or response that `entry` now holds.
   void track_transfer(ServerConnection& connection, SideEntry& entry, const CallLifetime& lifetime);
-  /// The client has pushed or pulled a byte range of `entry`. Returns false if that is a request that must be
-  /// refused, so that others finish. A response cannot be, and yields the link instead.
-  bool record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
-    connection.transfers.is_yielding = entry.transfer && entry.transfer->is_yielding(now_);
-    if (!entry.transfer || !entry.transfer->is_active()) return true;
-    has_transfer_range_ = true;
-    if (!entry.transfer->record_range(end_offset, now_)) return true;
-    if (entry.request)
-      return !entry.transfer->check_infeasibility(now_) && !entry.transfer->check_imminent_timeout(now_);
-    entry.transfer->update_priority(now_);
-    return true;
+  /// The client has pushed or pulled a byte range of `entry` that ends at `end_offset`.
+  void record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
+    const bool is_active = entry.transfer && entry.transfer->is_active();
+    has_transfer_range_ |= is_active;
+    connection.transfers.is_yielding = is_active && entry.transfer->record_range(end_offset, now_);
   }
   TimePoint get_transfer_expiry_time() const { return transfers_.get_expiry_time(); }
   /// Takes expired transfers out of their backlogs, until it finds a discardable one. Returns that, or null.
@@ -146,7 +141,7 @@ class AdmissionController {
   }
   /// Returns whether a call that has waited too long is refused. If so, `connection` has a retry time.
   bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
-  RefusalReason check_backlog(bool is_connection_slow, TransferBacklog& backlog, std::size_t message_bytes,
+  RefusalReason check_backlog(TransferBacklog& backlog, std::size_t message_bytes, std::size_t own_count,
                               double expected_demand = 0) const;
 
   TimePoint now_;

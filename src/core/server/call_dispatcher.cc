@@ -103,7 +103,8 @@ inline RefusalReason CallDispatcher::check_admission(MethodId method, Registered
   if (reason != RefusalReason::kNone || response_bytes == 0 ||
       memory_.can_use_reserve(method, response_bytes, get_connection().side_table.get_charged_bytes()))
     return reason;
-  if (is_sheddable) return admission_.check_pull(get_connection(), *target, request_bytes);
+  if (is_sheddable)
+    return admission_.check_pull(get_connection(), *target, request_bytes, parameters.get_remaining_time());
   return admission_.has_response_memory(get_connection(), *target) ? RefusalReason::kNone
                                                                    : RefusalReason::kResponseMemoryLimit;
 }
@@ -242,10 +243,7 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
     ++statistics_.datagrams_malformed;
     return;
   }
-  if (!admission_.record_range(get_connection(), *entry, std::size_t{frame.offset} + frame.payload_bytes)) {
-    count_refusal(get_method(frame.parameters), RefusalReason::kTransferBacklog);
-    return refuse_transfer(*entry, RefusalReason::kTransferBacklog);
-  }
+  admission_.record_range(get_connection(), *entry, std::size_t{frame.offset} + frame.payload_bytes);
   if (entry->request->is_complete()) {
     entry->allowance_bytes = take_pull_budget(frame.allowance_bytes);
     execute_transfer(*entry, frame.parameters);

@@ -32,23 +32,10 @@ struct RegisteredMethod {
   }
   /// A deferred call that arrived with `timeout` remaining has succeeded after `latency`.
   void record_deferred_success(Duration latency, Duration timeout, TimePoint now) {
-    deferral_limiter.record_progress(1, latest_time_remaining, now);
-    if (!deferral_limiter.is_overloaded(now)) late_answer_latency = max_limited_timeout = {};
-    if (latency >= timeout) late_answer_latency = std::max(late_answer_latency, latency);
-    // The quarter covers calls with the same timeout that have spent less of it in their client.
-    max_limited_timeout = std::max(max_limited_timeout, std::min(2 * latency, timeout + timeout / 4));
-    deferral_limiter.record_lateness(latency >= timeout, now);
+    deferral_limiter.record_success(deferred_call_count, latency, timeout, now);
   }
-  /// An overload of calls with shorter timeouts refuses no call that could wait as long as they did, and none
-  /// while the calls with its own timeout are fast. A queue would delay those too.
   bool admit_deferred_call(Duration time_remaining, TimePoint now) {
-    if (deferral_limiter.is_overloaded(now) && late_answer_latency >= time_remaining / 2 &&
-        time_remaining <= max_limited_timeout &&
-        !deferral_limiter.admit_work(
-            BacklogLimiter::compute_rate(static_cast<double>(deferred_call_count), time_remaining), now))
-      return false;
-    latest_time_remaining = time_remaining;
-    return true;
+    return deferral_limiter.admit_call(deferred_call_count, time_remaining, now);
   }
 
   /// Both belong to the running thread; see MethodSet.
@@ -64,12 +51,6 @@ struct RegisteredMethod {
   std::size_t reserved_response_bytes = 0;
   /// Its deferred calls, which wait in a queue of the application.
   std::size_t deferred_call_count = 0;
-  /// Of the latest admitted call. It stands for the timeouts of the deferred calls, which do not keep theirs.
-  Duration latest_time_remaining{};
-  /// The longest time from arrival to answer among the deferred calls that were late in the current overload.
-  Duration late_answer_latency{};
-  /// The longest timeout T for which a call with about T or more took T/2 in the current overload.
-  Duration max_limited_timeout{};
   BacklogLimiter deferral_limiter;
 };
 
