@@ -72,6 +72,22 @@ TEST_F(MembershipTest, OneMemberLeavesAtATime) {
   EXPECT_LT(run_load(milliseconds(300)), milliseconds(5));
 }
 
+TEST_F(MembershipTest, SuccessorThatMayLeaveHandsOverAlthoughAllMembersAreStopping) {
+  start_shard();
+  shard->get_store().set_faults({.min_delay = milliseconds(20), .max_delay = milliseconds(30)});
+  bool is_swap_sent = false;
+  shard->set_event_observer(
+      [&](ShardEvent event, std::size_t) { is_swap_sent |= event == ShardEvent::kEpochSwap; });
+  ASSERT_EQ(get_consensus(kA).request_handover(get_node_address(kB)), "");
+  wait_until([&] { return is_swap_sent; });
+  const std::vector<std::size_t> leavers{kA, kB, kC};
+  for (const std::size_t node_index : leavers) get_consensus(node_index).request_leave();
+  run_for(seconds(1));
+  EXPECT_TRUE(get_consensus(kB).can_leave());
+  EXPECT_FALSE(get_consensus(kA).can_leave() || get_consensus(kC).can_leave());
+  commit_command();
+}
+
 TEST_F(MembershipTest, ProcessesThatStopDuringTheCreationDoNotStrandTheShard) {
   shard.emplace(1, options);
   shard->get_store().set_faults({.min_delay = milliseconds(20), .max_delay = milliseconds(30)});

@@ -49,7 +49,10 @@ const char* Departures::find_handover_obstacle(const PeerReplicator& peer) const
   const BackupReport& report = peer.get_report();
   if (!peer.is_responding()) return "does not respond";
   if (!membership_.is_member(peer.get_process().id)) return "is not a member yet";
-  if (report.leave_state != LeaveState::kStaying) return "is stopping";
+  // A permitted process must leave before any other member, so its successor may be one that waits to stop.
+  const LeaveState max_state =
+      process_.leave_state == LeaveState::kPermitted ? LeaveState::kRequested : LeaveState::kStaying;
+  if (report.leave_state > max_state) return "is stopping";
   if (std::ranges::count(membership_.get_record().addresses, peer.get_process().address) == 0)
     return "is being replaced";
   if (!peer.is_current() || report.unapplied_bytes > process_.get_max_lag_bytes()) return "has not caught up";
