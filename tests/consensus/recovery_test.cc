@@ -11,6 +11,18 @@ class ShardRecoveryTest : public ShardFixture {
   void cut_all_power() {
     for (const std::size_t node_index : {kA, kB, kC}) cut_power(node_index);
   }
+  std::vector<DiskImage> save_all_disks() {
+    std::vector<DiskImage> images;
+    for (const std::size_t node_index : {kA, kB, kC})
+      images.push_back(shard->get_disk(node_index).save_image());
+    return images;
+  }
+  void restart_from_images(const std::vector<DiskImage>& images) {
+    cut_all_power();
+    for (const std::size_t node_index : {kA, kB, kC})
+      shard->get_disk(node_index).restore_image(images[node_index]);
+    start_all_processes();
+  }
 };
 
 TEST_F(ShardRecoveryTest, ColdStartToleratesOneOutdatedDisk) {
@@ -35,16 +47,11 @@ TEST_F(ShardRecoveryTest, ColdStartToleratesOneOutdatedDisk) {
 TEST_F(ShardRecoveryTest, DirectoriesFromBeforeTheRecordAllowNoColdStart) {
   options.has_disks = true;
   start_shard();
-  std::vector<DiskImage> images;
-  for (const std::size_t node_index : {kA, kB, kC})
-    images.push_back(shard->get_disk(node_index).save_image());
+  const std::vector<DiskImage> images = save_all_disks();
   commit_command();
   restart_process(kC);
   wait_until([&] { return shard->get_counters().member_changes == 1; });
-  cut_all_power();
-  for (const std::size_t node_index : {kA, kB, kC})
-    shard->get_disk(node_index).restore_image(images[node_index]);
-  start_all_processes();
+  restart_from_images(images);
   run_for(seconds(3));
   EXPECT_EQ(shard->get_stored_record().value().epoch, 1);
   for (const std::size_t node_index : {kA, kB, kC})
@@ -55,6 +62,21 @@ TEST_F(ShardRecoveryTest, DirectoriesFromBeforeTheRecordAllowNoColdStart) {
   expect_convergence();
   shard->kill_process(kA);
   commit_command();
+}
+
+TEST_F(ShardRecoveryTest, OldDirectoriesOfAnUninterruptedEpochAllowNoColdStart) {
+  options.has_disks = true;
+  options.consensus.commit_record_interval = seconds(1);
+  start_shard();
+  const std::uint64_t revision = shard->get_stored_record().value().revision;
+  const std::vector<DiskImage> images = save_all_disks();
+  EXPECT_LT(run_load(milliseconds(1500)), milliseconds(5));
+  run_for(seconds(5));
+  // One write per interval in which an entry was committed.
+  EXPECT_EQ(shard->get_stored_record().value().revision, revision + 2);
+  restart_from_images(images);
+  run_for(seconds(3));
+  EXPECT_THAT(get_status(kA).refusal_reason, HasSubstr("the data directories are outdated"));
 }
 
 TEST_F(ShardRecoveryTest, RecoveryOfARestoredStoreKeepsTheNewAddresses) {

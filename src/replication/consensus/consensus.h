@@ -29,6 +29,10 @@ struct ConsensusOptions {
   std::uint64_t max_log_bytes = std::uint64_t{512} << 20;
   /// A checkpoint is due when the log on disk exceeds both this and the last checkpoint's size.
   std::uint64_t checkpoint_log_bytes = std::uint64_t{256} << 20;
+  /// How often a primary with a data directory raises the record's commit position, which exposes directories
+  /// that are restored from older copies. Each write adds a revision to the store
+  /// (journal/replication-check.md).
+  Duration commit_record_interval = std::chrono::minutes(10);
 };
 
 /// The Buffer of append_entry starts with this many bytes for the protocol, so that it is sent without a

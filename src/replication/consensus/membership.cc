@@ -11,6 +11,7 @@ bool Membership::is_member_current(const Member& member) const {
 void Membership::update_record(const ShardRecord& record) {
   if (record.members != record_.members) ++process_.counters.member_changes;
   record_ = record;
+  record_time_ = process_.now;
   phase_ = Phase::kStable;
 }
 
@@ -24,7 +25,8 @@ void Membership::handle_tick() {
   }
   if (phase_ == Phase::kStable) {
     new_members_ = choose_members();
-    if (new_members_ == record_.members || !has_current_majority(new_members_)) return;
+    if (new_members_ == record_.members || !has_current_majority(new_members_))
+      return refresh_commit_position();
     // A swap that cannot land would leave the shard dependent on both sets.
     if (records_.get_current_record() == nullptr || !records_.get_error().empty()) return;
     if (get_new_members_index() < abandoned_index_) return;
@@ -36,6 +38,12 @@ void Membership::handle_tick() {
   ShardRecord replacement = record_;
   replacement.members = new_members_;
   records_.request_swap(record_, replacement);
+}
+
+void Membership::refresh_commit_position() {
+  if (process_.storage != nullptr && process_.now - record_time_ >= process_.options.commit_record_interval &&
+      process_.log.get_commit_index() > record_.commit_index && records_.get_error().empty())
+    records_.request_swap(record_, record_);
 }
 
 const Member* Membership::find_joiner(const Address& address) const {

@@ -65,6 +65,7 @@ class Membership {
   /// Returns the process at `address` if it can become a member now, and otherwise null.
   const Member* find_joiner(const Address& address) const;
   MemberSet choose_members() const;
+  void refresh_commit_position();
   bool has_current_majority(const MemberSet& members) const;
 
   ProcessState& process_;
@@ -75,6 +76,8 @@ class Membership {
   Phase phase_ = Phase::kStable;
   MemberSet new_members_;
   RunTime joint_deadline_{};
+  /// When `record_` was last replaced.
+  RunTime record_time_ = process_.now;
   /// What the last abandoned change has waited for. The next starts only once the new set has that.
   LogIndex abandoned_index_ = 0;
 };
