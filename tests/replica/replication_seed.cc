@@ -76,8 +76,10 @@ class ReplicationScenario {
       ++result_.counts[{"completion", to_string(completion.status)}];
       if (!call.resolutions.empty())
         ++result_.counts[{"resolution", to_string(call.resolutions[0].execution)}];
+      // The backlog of an outage can keep a small max_deferred_calls full for longer.
+      const bool is_over_limit = completion.error_message.find("max_deferred_calls") != std::string::npos;
       if (is_healthy && call.submit_time >= recovery_time && completion.status != Status::kOk &&
-          completion.status != Status::kCancelled &&
+          !is_over_limit && completion.status != Status::kCancelled &&
           call.deadline - call.submit_time == workload_options.timeout) {
         violations.push_back(fmt::format("call {} of client {} to shard {} failed after the recovery: {}",
                                          call.operation.call_id, call.client_index, call.shard_index,
