@@ -80,7 +80,8 @@ TEST_F(WithheldResponse, NoFrameRevealsOrFreesItEarlyAndEachCallIsReleasedSepara
   const std::string release = make_frame<detail::ReleaseFrame>("", 1U, 1U);
   const std::string poll = make_frame<detail::PollFrame>("", 1000U);
   const std::string entries = make_entry(kCustom, "a") + make_entry(kCustom, "bb") + make_entry(kCustom, "c");
-  for (const std::string& frames : {make_run(0, entries), make_run(0, entries), pull + release + poll})
+  const std::string queries = pull + release + poll;
+  for (const std::string& frames : {make_run(0, entries), make_run(0, entries), queries})
     EXPECT_THAT(peer.exchange_frames(frames), IsEmpty());
   simulation.run_for(10ms);
   EXPECT_THAT(peer.exchange_frames(make_run(0, entries)), ElementsAre("pending", "pending", "pending"));
