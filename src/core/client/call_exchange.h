@@ -270,7 +270,7 @@ class CallExchange {
   void handle_frame(const TimingFrame& frame, TimePoint now);
   void handle_frame(const MethodAliasFrame& frame, TimePoint /*now*/) { method_encoder_.record_alias(frame); }
   void handle_frame(const MoreOutcomesFrame& /*frame*/, TimePoint /*now*/) { poller_.record_more_outcomes(); }
-  // ClientConnection handles these two.
+  // ConnectionLink handles these three.
   void handle_frame(const HoldFrame& /*frame*/, TimePoint /*now*/) {}
   void handle_frame(const CloseFrame& /*frame*/, TimePoint /*now*/) {}
   void handle_frame(const MtuReplyFrame& /*frame*/, TimePoint /*now*/) {}

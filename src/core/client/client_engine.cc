@@ -4,6 +4,8 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "core/client/parallel_connections.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -108,7 +110,7 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   ++context_.statistics.calls_submitted;
   ClientConnection* connection = session.is_closed || is_shut_down_ ? nullptr : session.peer->connection;
   if (connection != nullptr && !session.peer->parallel_connections.empty()) [[unlikely]]
-    connection = ClientConnection::find_least_loaded(*session.peer);
+    connection = find_least_loaded_connection(*session.peer);
   const Call* call = nullptr;
   try {
     if (connection != nullptr)

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 
+#include "core/client/connection_report.h"
+#include "core/client/parallel_connections.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -158,7 +161,8 @@ void ConnectionPool::update_connection(ClientConnection& connection, TimePoint n
   Peer& peer = connection.get_peer();
   if (peer.resolver) peer.resolver->handle_connection_change(connection, now);
   scheduler_.schedule_connection(connection, now);
-  if (connection.take_parallel_request() && peer.connection != nullptr) [[unlikely]]
+  if (std::exchange(peer.needs_parallel_connection, false) && connection.takes_new_calls() &&
+      peer.connection != nullptr) [[unlikely]]
     connections_.create_object(context_, queues_, peer);
   if (peer.connection == &connection && peer.parallel_connections.empty()) return;
   // One connection frees slots, and returns calls, for the others.
@@ -226,7 +230,12 @@ const Answer* ConnectionPool::open_hello_answer(ByteView datagram, HandshakePara
 bool ConnectionPool::verify_server(ClientConnection& connection, std::uint64_t incarnation,
                                    std::string_view service_name, TimePoint now) {
   Peer& peer = connection.get_peer();
-  if (connection.is_parallel()) return connection.verify_parallel_server(incarnation);
+  if (connection.is_parallel()) {
+    const bool is_same_server =
+        !is_orphaned(connection) && peer.connection->find_link()->incarnation == incarnation;
+    if (!is_same_server) connection.start_retirement();
+    return is_same_server;
+  }
   const bool is_redirect_target = peer.routes.record_server(incarnation);
   connection.follow_route_change();
   if (peer.connection != &connection) return false;
@@ -441,8 +450,9 @@ void ConnectionPool::close_connections(const CallError& error, TimePoint now) {
 }
 
 void ConnectionPool::list_connections(std::vector<ConnectionInfo>& output, TimePoint now) const {
-  connections_.visit_objects(
-      [&](const ClientConnection& connection) { output.push_back(connection.describe_connection(now)); });
+  connections_.visit_objects([&](const ClientConnection& connection) {
+    output.push_back(describe_connection(connection, context_.key_ring, now));
+  });
 }
 
 }  // namespace crpc::detail

@@ -181,6 +181,8 @@ struct Peer {
   std::size_t exempt_bytes = 0;
   /// The part of `exempt_bytes` that is the oldest chunks of streams.
   std::size_t stream_chunk_bytes = 0;
+  /// The server has reported saturation, and ConnectionPool has not opened that connection yet.
+  bool needs_parallel_connection = false;
   /// See CallQueues::set_exemption_share.
   bool has_exemption_share = false;
   /// Set if the name has a NameState::resolver_factory.

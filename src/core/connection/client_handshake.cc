@@ -47,10 +47,10 @@ void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes,
   }
 }
 
-Handshake::Handshake(CoreContext& context, Route route, std::uint64_t connection_id,
+Handshake::Handshake(CoreContext& context, const Route& route, std::uint64_t connection_id,
                      std::uint32_t eviction_count, KeyId key_id)
     : context_(context),
-      route_(std::move(route)),
+      route_(route),
       id_{connection_id, draw_random<Nonce>(context.entropy)},
       min_backoff_exponent_(std::min(eviction_count, kMaxEvictionExponent)),
       key_id_(key_id) {
@@ -62,6 +62,7 @@ Handshake::Handshake(CoreContext& context, Route route, std::uint64_t connection
 
 void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, Duration min_backoff,
                            TimePoint now) {
+  purpose_ = purpose;
   if (!key_exchange_) {
     exchange_start_time_ = now;
     key_exchange_ = std::make_unique<KeyExchange>(context_.key_ring, get_key_id(), id_);

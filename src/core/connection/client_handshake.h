@@ -12,7 +12,6 @@ namespace crpc::detail {
 
 struct Peer;
 
-inline constexpr CallError kServerRestarted{Status::kServerRestarted, {"the server restarted"}};
 inline constexpr CallError kServerIsDraining{Status::kServerDraining, {"the server is draining"}};
 
 /// `answer` is a Welcome or a Notice. Any server of the cluster can sign an answer to a HELLO that was
@@ -40,17 +39,17 @@ class Handshake {
   /// A refusal explains timeouts until this many HELLOs have not drawn another, because its server may stop.
   static constexpr std::uint8_t kRefusalLifetime = 8;
 
-  /// `eviction_count` and `key_id` are those of the Peer.
-  Handshake(CoreContext& context, Route route, std::uint64_t connection_id, std::uint32_t eviction_count,
-            KeyId key_id);
+  /// `eviction_count` and `key_id` are those of the Peer. `route` outlives the handshake, and may change.
+  Handshake(CoreContext& context, const Route& route, std::uint64_t connection_id,
+            std::uint32_t eviction_count, KeyId key_id);
 
   TimePoint get_hello_time() const { return hello_time_; }
   /// Returns the sum of the intervals after all HELLOs so far.
   Duration get_silence_duration() const { return silence_duration_; }
   std::uint32_t get_min_backoff_exponent() const { return min_backoff_exponent_; }
+  /// Returns that of the latest send_hello.
+  HelloPurpose get_purpose() const { return purpose_; }
   bool has_unanswered_hello() const { return unanswered_count_ > 0; }
-  const Route& get_route() const { return route_; }
-  void set_route(const Route& route) { route_ = route; }
 
   /// `purpose` is kConnect or kInspect. The next HELLO is due after at least `min_backoff`.
   void send_hello(HelloPurpose purpose, std::string_view service_name, Duration min_backoff, TimePoint now);
@@ -96,7 +95,7 @@ class Handshake {
   CallError explain_key_rejection() const;
 
   CoreContext& context_;
-  Route route_;
+  const Route& route_;
   HandshakeId id_;
   std::uint32_t min_backoff_exponent_;
   std::uint32_t unanswered_count_ = 0;
@@ -106,6 +105,7 @@ class Handshake {
   std::unique_ptr<KeyExchange> key_exchange_;
   KeyExchangeMessage key_exchange_message_{};
   std::optional<std::uint64_t> retry_token_;
+  HelloPurpose purpose_ = HelloPurpose::kConnect;
   std::uint8_t retry_count_ = 0;
   /// These four count down from kRefusalLifetime.
   std::uint8_t refusal_lifetime_ = 0;

@@ -246,8 +246,7 @@ bool ShardResolver::detect_stall(TimePoint now) {
     const TimePoint previous_time = std::exchange(connection.oldest_submit_time, submit_time);
     has_stalled_call |= submit_time <= now - kTickInterval &&
                         (submit_time == previous_time || previous_time == TimePoint::max());
-    has_open_connection |= connection.state == ConnectionState::kOpen &&
-                           connection.core->get_state() == ClientConnection::State::kEstablished;
+    has_open_connection |= connection.state == ConnectionState::kOpen && connection.core->takes_new_calls();
   }
   return has_stalled_call || retained_calls_.has_unresolved_calls() ||
          (peer_.queued_count > 0 && !has_open_connection);
@@ -290,8 +289,7 @@ void ShardResolver::end_connections(TimePoint now) {
     ClientConnection* const core = connection.core;
     if (connection.state == ConnectionState::kDeposed) {
       core->abort_connection(kPrimaryDeposed, now);
-    } else if (connection.state == ConnectionState::kRefusing &&
-               core->get_state() == ClientConnection::State::kEstablished) {
+    } else if (connection.state == ConnectionState::kRefusing && core->takes_new_calls()) {
       core->start_retirement();
     } else {
       continue;
@@ -342,8 +340,7 @@ CallCallback ShardResolver::make_callback(std::uint64_t connection_id, Connectio
 // The call takes the connection's next sequence although admission is paused. If the connection returns it
 // untransmitted, the pin of its session keeps it off every other connection.
 void ShardResolver::open_connection(std::uint64_t connection_id, Connection& connection, TimePoint now) {
-  if (connection.core->get_state() != ClientConnection::State::kEstablished ||
-      (connection.request_number > 0 && peer_.queued_count == 0))
+  if (!connection.core->takes_new_calls() || (connection.request_number > 0 && peer_.queued_count == 0))
     return;
   const auto handle = loop_.open_session(
       name_, {.pin_incarnation = true, .service_name = service_name_, .connection_index = connection_index_},
