@@ -36,9 +36,9 @@ MUTATIONS = [
     # Slots and credits.
     Mutation("leaked-credit", "leak", "if (call.transfer) transfers_.release_credits(call);", ""),
     Mutation("ignored-credit-limit", "credits",
-             "1 + transfer.shared_credit_count + call.session->get_free_shared_credits()", "64U"),
-    Mutation("ignored-slot-limit", "slots", "session.used_slot_count >= session.slot_limit", "false"),
-    Mutation("allowance-without-credits", "credits", "1 + call.session->get_free_shared_credits()", "64U"),
+             "1 + transfer.shared_credit_count + calls_.count_free_shared_credits(call)", "64U"),
+    Mutation("ignored-slot-limit", "slots", "session.usage.slot_count >= session.slot_limit", "false"),
+    Mutation("allowance-without-credits", "credits", "1 + calls_.count_free_shared_credits(call)", "64U"),
     Mutation("credits-freed-in-flight", "slots|credits",
              "call.transfer && call.transfer->unsettled_range_count > 0",
              "call.transfer &&"

@@ -1,4 +1,4 @@
-// What the calls of a dead server or a hung handler hold returns as soon as another call needs it.
+// The slots and credits that the calls of a dead server or a hung handler hold block no other call.
 
 #include "core/simulation_fixture.h"
 
@@ -45,14 +45,42 @@ class HeldResourcesTest : public SimulationTest {
   testing::Node* standby = nullptr;
 };
 
-TEST_F(HeldResourcesTest, CreditsReturnAfterAFailover) {
+TEST_F(HeldResourcesTest, StandbyHasItsOwnCreditsAfterAFailover) {
   for (const std::string& request : {payload, std::string()}) {
     start_replicas();
     const TrackedCall& call = pause_during_transfer(request);
-    simulation.run_for(1500ms);
+    simulation.run_for(400ms);
     EXPECT_THAT(run_call(kCustom, request, {.timeout = 200ms}), HasResponse(request.empty() ? payload : ""));
-    EXPECT_THAT(call.completions, ElementsAre(::testing::Field(&CallResult::status, Status::kSessionReset)));
+    server->resume();
+    EXPECT_THAT(wait_for_completion(call), HasResponse(request.empty() ? payload : ""));
   }
+}
+
+TEST_F(HeldResourcesTest, StandbyHasItsOwnSlotsWhileTheCallsOfAPausedServerStayResolvable) {
+  start_replicas();
+  connect_session();
+  server->pause();
+  for (int count = 0; count < 20; ++count) submit_call(kEcho, "a", {.timeout = 20s});
+  simulation.run_for(500ms);
+  EXPECT_EQ(execution_count, 16U);
+  simulation.run_for(5s);
+  server->resume();
+  for (std::size_t index = 1; index < calls.size(); ++index)
+    EXPECT_THAT(wait_for_completion(calls[index]), HasResponse("a"));
+  EXPECT_EQ(execution_count, 20U);
+}
+
+TEST_F(HeldResourcesTest, CallsKeepTheirSlotsWhenTheSessionReturnsToTheirServer) {
+  start_replicas();
+  for (int count = 0; count < 4; ++count) start_deferred_call("", {.timeout = 20s});
+  name->set_addresses({standby->get_address()});
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  name->set_addresses({server->get_address()});
+  const TrackedCall& call = submit_call(kEcho, "b");
+  simulation.run_for(100ms);
+  EXPECT_THAT(call.completions, IsEmpty());
+  deferred_calls.front().respond(as_bytes(""));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("b"));
 }
 
 TEST_F(HeldResourcesTest, CreditsReturnAfterSetAddresses) {

@@ -132,11 +132,14 @@ TEST_F(MigrationTest, UntransmittedCallsLeaveAHungServerThread) {
   EXPECT_THAT(wait_for_completion(transmitted_call), HasResponse("a"));
 }
 
-TEST_F(MigrationTest, HungServerThreadBlocksASessionForTwoSecondsAtMost) {
+TEST_F(MigrationTest, CallOnAHungServerThreadKeepsItsSlotAndItsResponse) {
   const TrackedCall& transmitted_call = submit_call_to_hung_thread({.slot_count = 1});
-  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 2s}), HasResponse("b"));
-  EXPECT_THAT(wait_for_completion(transmitted_call),
-              HasError(Status::kSessionReset, Execution::kUnknown, "the thread of this connection"));
+  const TrackedCall& queued_call = submit_call(kEcho, "b", {.timeout = 20s});
+  simulation.run_for(10s);
+  EXPECT_THAT(queued_call.completions, IsEmpty());
+  drop_filter = nullptr;
+  EXPECT_THAT(wait_for_completion(transmitted_call), HasResponse("a"));
+  EXPECT_THAT(wait_for_completion(queued_call), HasResponse("b"));
 }
 
 TEST_F(MigrationTest, NewRouteIsSearchedForALargerMtu) {
@@ -180,11 +183,11 @@ TEST_F(MigrationTest, ReplacedBackendGetsOnlyUntransmittedCallsWithinTwoSeconds)
   const TrackedCall& transmitted_call = submit_call(kEcho, "a", {.timeout = 60s});
   EXPECT_THAT(run_call(kEcho, "b", {.timeout = 2s}), HasResponse("b"));
   EXPECT_THAT(wait_for_completion(transmitted_call),
-              HasError(Status::kSessionReset, Execution::kUnknown, "another one answers"));
+              HasError(Status::kSessionReset, Execution::kUnknown, "give_up_timeout"));
   EXPECT_EQ(count_calls_on_other_server(), 1U);
 }
 
-TEST_F(MigrationTest, SlotsOnReplacedBackendAreFreedWhileAnotherSessionIsBacklogged) {
+TEST_F(MigrationTest, SlotsOnReplacedBackendBlockNoCallWhileAnotherSessionIsBacklogged) {
   connect_through_load_balancer({.slot_count = 1});
   const Session busy_session = client->get_endpoint().open_session(
       service_address, {.slot_count = 1024, .service_name = ServiceName::make_unnamed()});
@@ -199,9 +202,6 @@ TEST_F(MigrationTest, SlotsOnReplacedBackendAreFreedWhileAnotherSessionIsBacklog
                       [](const CallResult& /*result*/) {});
   }
   simulation.schedule_task(700ms, [&] { other_server.resume(); });
-  simulation.run_for(650ms);
-  EXPECT_THAT(calls[calls.size() - 2].completions,
-              ElementsAre(HasError(Status::kSessionReset, Execution::kUnknown, "another one answers")));
   EXPECT_THAT(wait_for_completion(blocked_call), HasResponse("b"));
 }
 

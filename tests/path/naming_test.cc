@@ -364,15 +364,15 @@ TEST_F(MutableNameTest, NextCallGoesToTheNewAddressAndTransmittedCallsFinish) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("done"));
 }
 
-TEST_F(MutableNameTest, SlotsOfADeadPrimaryAreFreeWithin100Ms) {
+TEST_F(MutableNameTest, SlotsOfADeadPrimaryDelayNoCallToItsSuccessor) {
   for (const Duration detection_time : {0ms, 30ms, 3000ms}) {
     first.crash();
     for (int count = 0; count < 4; ++count) submit_call(kCustom, "", {.timeout = 60s});
     simulation.run_for(detection_time + 1ms);
     name.set_addresses({second.get_address()});
-    EXPECT_THAT(run_call(kCustom, "", {.timeout = 100ms}), HasResponse("standby"));
-    EXPECT_EQ(calls[calls.size() - 2].completions.at(0).execution, Execution::kUnknown);
+    EXPECT_THAT(run_call(kCustom, "", {.timeout = 5ms}), HasResponse("standby"));
     start_shard(first, "primary");
+    EXPECT_EQ(wait_for_completion(calls[calls.size() - 2]).execution, Execution::kUnknown);
     name.set_addresses({first.get_address()});
     EXPECT_THAT(run_call(kCustom, ""), HasResponse("primary"));
   }

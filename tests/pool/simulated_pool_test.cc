@@ -275,10 +275,10 @@ TEST_F(SimulatedPoolTest, OtherClientDoesNotTakeTheEntryOfABlockedConnection) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
-using KnownIssueStuckThreadTest = SimulationTest;
+using StuckThreadLossTest = SimulationTest;
 
 // Under heavy loss, a route probe can be answered while no probe of the connection is.
-TEST_F(KnownIssueStuckThreadTest, HeavyLossDoesNotCountAsAStuckThread) {
+TEST_F(StuckThreadLossTest, HeavyLossDoesNotCountAsAStuckThread) {
   start_nodes({}, {}, {.slot_count = 4});
   connect_session();
   drop_datagrams(DatagramType::kClientData);
@@ -286,8 +286,7 @@ TEST_F(KnownIssueStuckThreadTest, HeavyLossDoesNotCountAsAStuckThread) {
   for (int count = 0; count < 8; ++count) submit_call(kEcho, "a", {.timeout = 20s});
   simulation.run_for(2s);
   drop_filter = {};
-  const CallResult result = wait_for_completion(call);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "the thread of this connection was silent");
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
 }  // namespace

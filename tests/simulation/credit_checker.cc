@@ -38,7 +38,8 @@ bool expect_completions(Cluster& cluster, std::string_view check, std::span<cons
 
 void CreditChecker::check_session(CreditHolder& latest) {
   const SessionRecord& session = *latest.record->session;
-  std::vector<CreditHolder*>& calls = active_calls_[session.index];
+  std::vector<CreditHolder*>& calls =
+      active_calls_[{session.index, incarnations_.at(latest.connection_index)}];
   if (std::find(calls.begin(), calls.end(), &latest) == calls.end()) calls.push_back(&latest);
   std::size_t credit_count = 0;
   std::erase_if(calls, [&](CreditHolder* call) {

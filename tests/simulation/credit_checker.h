@@ -57,11 +57,14 @@ struct CreditHolder {
 bool expect_completions(Cluster& cluster, std::string_view check, std::span<const CreditHolder* const> calls,
                         std::size_t count);
 
-/// Checks that no session exceeds its slots or credits, over all of its connections.
+/// Checks that no session exceeds its slots or credits, over all of its connections to one server.
 class CreditChecker {
  public:
   explicit CreditChecker(Cluster& cluster) : cluster_(cluster) {}
 
+  void record_server(std::size_t connection_index, std::uint64_t incarnation) {
+    incarnations_[connection_index] = incarnation;
+  }
   /// An ack has reached the client.
   void record_ack(std::size_t connection_index, std::uint64_t largest_acked) {
     largest_acked_[connection_index] = std::max(largest_acked_[connection_index], largest_acked);
@@ -71,9 +74,10 @@ class CreditChecker {
 
  private:
   Cluster& cluster_;
-  /// By SessionRecord::index: the calls that may hold a slot.
-  std::map<std::size_t, std::vector<CreditHolder*>> active_calls_;
-  /// By connection index.
+  /// By SessionRecord::index and server incarnation: the calls that may hold a slot.
+  std::map<std::pair<std::size_t, std::uint64_t>, std::vector<CreditHolder*>> active_calls_;
+  /// These two are by connection index.
+  std::map<std::size_t, std::uint64_t> incarnations_;
   std::map<std::size_t, std::uint64_t> largest_acked_;
 };
 

@@ -20,7 +20,7 @@ TEST(RoutingSimulationTest, SeedsReachEveryOutcomeAndReplay) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {
     for (const auto& [key, count] : run_routing_seed(seed).counts) totals[key] += count;
   }
-  for (const char* status : {"ok", "wrong_service", "redirected", "server_restarted", "session_reset"})
+  for (const char* status : {"ok", "wrong_service", "redirected", "server_restarted"})
     EXPECT_GT((totals[{"status", status}]), 0U) << status;
   for (const char* fault : {"exchanged_addresses", "stale_dns", "promotion"})
     EXPECT_GT((totals[{"fault", fault}]), 0U) << fault;

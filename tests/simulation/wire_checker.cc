@@ -97,6 +97,7 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
        welcome.connection_id,
        FrameChecker(cluster_, history_, credits_, connections_.size(),
                     cluster_.get_machine(datagram.source).generation, welcome.header.key_id)});
+  credits_.record_server(connections_.size() - 1, welcome.incarnation);
 }
 
 void WireChecker::check_data(const testing::Datagram& datagram) {

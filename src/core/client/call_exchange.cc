@@ -31,7 +31,7 @@ void CallExchange::admit_queued_call(DetachedCall& call) {
   }
   acquire_slot(call);
   if (call.request_bytes > kMaxSmallMessageBytes) {
-    ++call.session->large_request_count;
+    ++calls_.get_usage(call).large_request_count;
     ++call.session->get_large_request_group(call.method).used_slot_count;
   }
   insert_call(deadlines_, call);
@@ -75,7 +75,8 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
   if (state > CallState::kPushing && !has_resolver()) call.message = {};
   const bool was_deferred = call.is_deferred();
   call.state = state;
-  if (call.is_deferred() != was_deferred) CallQueues::count_deferred_call(call, !was_deferred);
+  if (call.is_deferred() != was_deferred)
+    CallQueues::count_deferred_call(call, calls_.get_usage(call), !was_deferred);
 }
 
 void CallExchange::release_resources(DetachedCall& call) {
@@ -83,7 +84,7 @@ void CallExchange::release_resources(DetachedCall& call) {
   if (call.transfer) transfers_.release_credits(call);
   transfers_.destroy_transfer(call);
   if (call.request_bytes > kMaxSmallMessageBytes) {
-    --call.session->large_request_count;
+    --calls_.get_usage(call).large_request_count;
     --call.session->get_large_request_group(call.method).used_slot_count;
   }
 }
@@ -257,24 +258,14 @@ bool CallExchange::has_live_call() const {
   });
 }
 
-bool CallExchange::is_blocking_session(TimePoint min_credit_wait_time, bool counts_slots) const {
-  const auto holds_awaited_credits = [&](const DetachedCall& call) {
-    return call.transfer && call.transfer->shared_credit_count > 0 &&
-           call.session->credit_wait_time >= min_credit_wait_time;
-  };
-  return std::any_of(calls_.detached_calls.begin(), calls_.detached_calls.end(), holds_awaited_credits) ||
-         calls_.has_transmitted_call([&](const Call& call) {
-           return (counts_slots && call.session->is_waiting_for_slot()) ||
-                  (call.has_copy_credit && call.session->credit_wait_time >= min_credit_wait_time);
-         });
-}
-
 bool CallExchange::is_hung_call_blocking_session() const {
-  return calls_.has_transmitted_call([](const Call& call) {
+  return calls_.has_transmitted_call([this](const Call& call) {
     ClientSession& session = *call.session;
-    if (!call.is_cancelled_in_handler() || !session.is_waiting_for_slot()) return false;
+    if (&calls_.get_usage(call) != &session.usage || !call.is_cancelled_in_handler() ||
+        !session.is_waiting_for_slot())
+      return false;
     // A deferred call that has added a slot takes none from the others, except from large requests.
-    return session.slot_limit < session.base_slot_count + session.deferred_count ||
+    return session.slot_limit < session.base_slot_count + session.usage.deferred_count ||
            (call.request_bytes > kMaxSmallMessageBytes && !session.large_queue.empty());
   });
 }
@@ -663,10 +654,10 @@ void CallExchange::write_probe_frames(PacketBuilder& builder) {
 
 bool CallExchange::try_acquire_copy_credit(Call& call) {
   if (call.state != CallState::kRequested || call.has_copy_credit ||
-      call.session->get_free_shared_credits() == 0)
+      calls_.count_free_shared_credits(call) == 0)
     return false;
   call.has_copy_credit = true;
-  ++call.session->used_shared_credit_count;
+  ++calls_.get_usage(call).shared_credit_count;
   ++context_.statistics.shared_credits_in_use;
   return true;
 }

@@ -23,8 +23,12 @@ class CallExchange {
   using CallSelector = detail::CallSelector;
 
   CallExchange(CoreContext& context, CallQueues& queues, const Channel& channel,
-               std::shared_ptr<PeerStatistics> peer_statistics)
-      : queues_(queues), channel_(channel), context_(context), delays_(std::move(peer_statistics)) {}
+               std::uint64_t server_incarnation, std::shared_ptr<PeerStatistics> peer_statistics)
+      : queues_(queues),
+        channel_(channel),
+        context_(context),
+        delays_(std::move(peer_statistics)),
+        calls_(queues.get_slabs(), server_incarnation) {}
 
   // Admission.
 
@@ -194,9 +198,6 @@ class CallExchange {
       return call.state == CallState::kRequested || call.state == CallState::kPushing;
     });
   }
-  /// True if a session has waited for credits since `min_credit_wait_time` while one of its transmitted calls
-  /// holds shared credits here. With `counts_slots`, also if it waits for a slot while such a call holds one.
-  bool is_blocking_session(TimePoint min_credit_wait_time, bool counts_slots) const;
   /// True if a session waits for a slot that a cancelled call holds until its handler answers.
   bool is_hung_call_blocking_session() const;
   /// Returns when the server confirmed the earliest such cancellation, after a nonzero measure_hang_duration.
@@ -218,7 +219,7 @@ class CallExchange {
   void release_slot(Call& call) {
     --call_count_;
     release_copy_credit(call);
-    queues_.release_slot(call);
+    queues_.release_slot(call, calls_.get_usage(call));
   }
   /// Returns false if the request of `call` is not to be copied.
   bool try_acquire_copy_credit(Call& call);
@@ -226,7 +227,7 @@ class CallExchange {
     if (!call.has_copy_credit) [[likely]]
       return;
     call.has_copy_credit = false;
-    --call.session->used_shared_credit_count;
+    --calls_.get_usage(call).shared_credit_count;
     --context_.statistics.shared_credits_in_use;
   }
   [[gnu::always_inline]] void report_outcome(Call& call, const Completion& completion, bool is_final,
@@ -310,7 +311,7 @@ class CallExchange {
   DelayRecorder delays_;
   ResponseSizePredictor predictor_;
   MethodEncoder method_encoder_;
-  CallTable calls_{queues_.get_slabs()};
+  CallTable calls_;
   RequestWriter requests_{calls_.window, context_.statistics, delays_};
 
   /// In order of packet number.

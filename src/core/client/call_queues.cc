@@ -135,6 +135,22 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   update_readiness(session);
 }
 
+void CallQueues::change_server(Peer& peer, std::uint64_t incarnation) {
+  const std::uint64_t former_incarnation = std::exchange(peer.server_incarnation, incarnation);
+  if (former_incarnation == incarnation) return;
+  auto usage_by_session = std::move(peer.former_usage[incarnation]);
+  peer.former_usage.erase(incarnation);
+  for (const auto& session : peer.sessions) {
+    if (!session) continue;
+    if (session->usage.slot_count > 0)
+      peer.find_former_usage(former_incarnation, session->index) = session->usage;
+    const auto entry = usage_by_session.find(session->index);
+    session->usage = entry != usage_by_session.end() ? entry->second : SlotUsage{};
+    session->update_slot_limit();
+    update_readiness(*session);
+  }
+}
+
 void CallQueues::set_server_limits(Peer& peer, std::uint32_t max_slots, std::uint32_t max_credits) {
   if (peer.max_slots == max_slots && peer.max_credits == max_credits) return;
   peer.max_slots = max_slots;

@@ -99,27 +99,29 @@ class CallQueues {
   std::uint64_t get_dequeue_count() const { return dequeue_count_; }
 
   void acquire_slot(const Call& call) {
-    CRPC_ASSERT(call.session->used_slot_count < call.session->slot_limit);
-    ++call.session->used_slot_count;
+    CRPC_ASSERT(call.session->usage.slot_count < call.session->slot_limit);
+    ++call.session->usage.slot_count;
     ++statistics_.slots_in_use;
   }
-  void release_slot(const Call& call) {
-    CRPC_ASSERT(call.session->used_slot_count > 0);
-    --call.session->used_slot_count;
+  void release_slot(const Call& call, SlotUsage& usage) {
+    CRPC_ASSERT(usage.slot_count > 0);
+    --usage.slot_count;
     --statistics_.slots_in_use;
     if (call.session->queued_count > 0) update_readiness(*call.session);
   }
   /// `call` has become deferred, or has ceased to be.
-  static void count_deferred_call(const Call& call, bool is_deferred) {
+  static void count_deferred_call(const Call& call, SlotUsage& usage, bool is_deferred) {
     ClientSession& session = *call.session;
     if (call.request_bytes > kMaxSmallMessageBytes)
-      is_deferred ? ++session.deferred_large_count : --session.deferred_large_count;
-    is_deferred ? ++session.deferred_count : --session.deferred_count;
+      is_deferred ? ++usage.deferred_large_count : --usage.deferred_large_count;
+    is_deferred ? ++usage.deferred_count : --usage.deferred_count;
     session.update_slot_limit();
     if (session.queued_count > 0) update_readiness(session);
   }
   /// Puts `session` on its peer's ready list, or takes it off.
   static void update_readiness(ClientSession& session);
+  /// Makes the sessions of `peer` take their slots and credits on the server of `incarnation`.
+  static void change_server(Peer& peer, std::uint64_t incarnation);
   /// Applies the server's limits per session to every session of `peer`.
   static void set_server_limits(Peer& peer, std::uint32_t max_slots, std::uint32_t max_credits);
 

@@ -3,13 +3,20 @@
 #include <algorithm>
 
 #include "core/client/call_window.h"
+#include "core/client/peer.h"
 #include "wire/datagram.h"
 
 namespace crpc::detail {
 
 /// Assigns the sequences of one connection, and finds a call by its sequence.
 struct CallTable {
-  explicit CallTable(SlabPool& slabs) : window(slabs) {}
+  CallTable(SlabPool& slabs, std::uint64_t incarnation) : server_incarnation(incarnation), window(slabs) {}
+
+  /// Returns what the session of `call` holds on this connection's server.
+  SlotUsage& get_usage(const Call& call) const { return call.session->get_usage(server_incarnation); }
+  std::uint32_t count_free_shared_credits(const Call& call) const {
+    return call.session->count_free_shared_credits(get_usage(call));
+  }
 
   /// Returns how many more sequences the server accepts now.
   std::size_t count_free_sequences() const { return sequence_limit - window.size(); }
@@ -53,6 +60,7 @@ struct CallTable {
 
   /// The server accepts this many sequences from the watermark on.
   std::uint32_t sequence_limit = 1U << kInitialWindowOrder;
+  const std::uint64_t server_incarnation;
   CallWindow window;
   CallsBySequence detached_calls;
 };

@@ -30,15 +30,13 @@ void apply_server_limits(Peer& peer) {
   if (max_slots != UINT32_MAX) CallQueues::set_server_limits(peer, max_slots, max_credits);
 }
 
-/// Returns when the latest acked packet of another connection to the server of `connection` left.
-TimePoint find_other_ack_time(const ClientConnection& connection) {
-  TimePoint time = TimePoint::min();
-  for (const ClientConnection* other : connection.get_peer().connections) {
-    const ConnectionLink* const link = other->find_link();
-    if (other != &connection && link != nullptr && link->incarnation == connection.find_link()->incarnation)
-      time = std::max(time, link->recovery.get_acked_send_time());
+/// Gives new calls the slots of the server of `incarnation`. No connection to another server takes any.
+void change_server(Peer& peer, std::uint64_t incarnation) {
+  for (ClientConnection* connection : std::vector(peer.parallel_connections)) {
+    const ConnectionLink* const link = connection->find_link();
+    if (link != nullptr && link->incarnation != incarnation) connection->start_retirement();
   }
-  return time;
+  CallQueues::change_server(peer, incarnation);
 }
 
 }  // namespace
@@ -62,6 +60,11 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
 ClientConnection::~ClientConnection() {
   std::erase(peer_.connections, this);
   --context_.statistics.client_connections;
+  const auto has_same_server = [this](const ClientConnection* other) {
+    return other->link_ && other->link_->incarnation == link_->incarnation;
+  };
+  if (link_ && std::ranges::none_of(peer_.connections, has_same_server))
+    peer_.former_usage.erase(link_->incarnation);
   apply_server_limits(peer_);
 }
 
@@ -140,6 +143,7 @@ void ClientConnection::handle_welcome(const ReceivedWelcome& received) {
   link_->recovery.record_handshake_rtt(arrival_time - handshake_.get_exchange_start_time(), arrival_time);
   route_.attach_link(*link_, received.source);
   peer_.answer_delay.record_answer(arrival_time - handshake_.get_first_hello_time(), arrival_time);
+  change_server(peer_, link_->incarnation);
   apply_server_limits(peer_);
   set_state(handshake_.get_purpose() == HelloPurpose::kInspect ? State::kInspecting : State::kEstablished);
   ++context_.statistics.handshakes_completed;
@@ -369,7 +373,6 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   if (liveness_.is_silent()) {
     link_->exchange.get_delays().record_silence();
     if (state_ != State::kClosing) handle_silence(now);
-    if (state_ == State::kClosed) return;
   }
   if (liveness_.is_silence_lasting()) link_->exchange.get_transfers().yield_response_memory();
   const bool copies_frames = liveness_.record_probe(now);
@@ -381,12 +384,10 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
 // A transmitted call could not run on another server anyway: only its own has the connection's keys.
 void ClientConnection::handle_silence(TimePoint now) {
   RouteSelector& routes = peer_.routes;
-  preemption_.disarm_for_silence();
   if (!liveness_.is_thread_stuck()) {
     if (!route_.report_failure(false, now)) {
       const bool has_calls = get_call_count() + peer_.queued_count > 0;
-      if (!liveness_.record_silence(has_calls && routes.would_server_accept_connection(link_->incarnation),
-                                    !peer_.parallel_connections.empty(), now))
+      if (!liveness_.record_silence(has_calls && routes.would_server_accept_connection(link_->incarnation)))
         return;
       // If search_own_server moves this connection, the peer's route must not look like that of another
       // server.
@@ -396,13 +397,7 @@ void ClientConnection::handle_silence(TimePoint now) {
     if (routes.get_incarnation() == link_->incarnation) return route_.move_to_route(routes.get_route(), now);
   }
   start_retirement();
-  const bool is_replaced =
-      routes.is_chosen_by_application() && routes.get_route().address != link_->channel.address;
-  if (const auto supersession = liveness_.find_supersession(is_replaced, find_other_ack_time(*this), now)) {
-    preemption_.arm_for_silence(*supersession);
-    check_preemption(now);
-  }
-  if (state_ != State::kClosed) route_.search_own_server(now);
+  route_.search_own_server(now);
 }
 
 // Only the end of the connection frees the slot of a call that its handler never answers. The other calls
@@ -414,13 +409,12 @@ void ClientConnection::give_up_hung_calls(TimePoint now) {
   const CallError error = make_give_up_error(
       "a handler did not answer a cancelled call within the give_up_timeout of {limit} ms", timeout);
   if (!link_->exchange.has_live_call()) return close_immediately(error, now);
-  preemption_.arm_for_hung_calls(link_->exchange.get_hang_start_time() + 2 * timeout, error);
+  preemption_.arm_timer(link_->exchange.get_hang_start_time() + 2 * timeout, error);
 }
 
 void ClientConnection::check_preemption(TimePoint now) {
-  if (const std::optional<SlotPreemption::Verdict> verdict = preemption_.check_sessions(link_->exchange, now))
-    verdict->is_for_hung_calls ? close_immediately(verdict->error, now)
-                               : abort_connection(verdict->error, now);
+  if (const std::optional<CallError> error = preemption_.check_sessions(link_->exchange, now))
+    close_immediately(*error, now);
 }
 
 void ClientConnection::start_retirement() {

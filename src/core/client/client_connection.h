@@ -82,7 +82,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   [[gnu::always_inline]] const Call* try_submit_call(const NewCall& call) {
     const ClientSession& session = call.session;
     const Submission& submission = call.submission;
-    if (state_ != State::kEstablished || session.used_slot_count >= session.slot_limit ||
+    if (state_ != State::kEstablished || session.usage.slot_count >= session.slot_limit ||
         !peer_.ready_sessions.empty() || !link_->exchange.has_room() ||
         !link_->exchange.is_small_call(submission.method, submission.request.size(),
                                        call.options.metadata.get_bytes().size()) ||

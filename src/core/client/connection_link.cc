@@ -20,7 +20,7 @@ std::optional<Duration> read_ack_delay(const AckHeader& ack) {
 ConnectionLink::ConnectionLink(CoreContext& context, CallQueues& queues, const Peer& peer, Liveness& liveness,
                                const Channel& opened_channel, const Welcome& welcome, Duration initial_rtt)
     : channel(opened_channel),
-      exchange(context, queues, channel, peer.statistics),
+      exchange(context, queues, channel, welcome.incarnation, peer.statistics),
       flows(context.client_link,
             static_cast<std::uint32_t>(welcome.handshake.client_connection_id ^ welcome.connection_id)),
       recovery(initial_rtt, flows, context.statistics),

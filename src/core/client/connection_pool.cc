@@ -115,8 +115,9 @@ void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const S
 
 // No call refers to the session, so all of its slots are resolved and its index can be reused.
 void ConnectionPool::destroy_session(ClientSession& session, TimePoint now) {
-  CRPC_ASSERT(session.used_slot_count == 0 && session.deferred_count == 0 && session.queued_count == 0 &&
-              session.large_request_count == 0 && session.used_shared_credit_count == 0);
+  CRPC_ASSERT(session.usage.slot_count == 0 && session.usage.deferred_count == 0 &&
+              session.queued_count == 0 && session.usage.large_request_count == 0 &&
+              session.usage.shared_credit_count == 0);
   Peer& peer = *session.peer;
   peer.total_slot_count -= session.slot_limit;
   peer.free_session_indices.push_back(session.index);
@@ -140,7 +141,8 @@ void ConnectionPool::erase_unused_peer(Peer& peer, TimePoint now) {
 
 void ConnectionPool::schedule_peer(Peer& peer, TimePoint now) {
   const bool may_connect = !peer.resolver || peer.resolver->handle_queue_change(now);
-  if (peer.connection == nullptr && !peer.ready_sessions.empty() && may_connect)
+  // Also without a free slot, because another server may answer.
+  if (peer.connection == nullptr && peer.queued_count > 0 && may_connect)
     connections_.create_object(context_, queues_, peer);
   if (peer.connection != nullptr && peer.connection != receiving_connection_)
     scheduler_.schedule_connection(*peer.connection, now);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -35,6 +36,17 @@ struct LargeRequestGroup {
   IntrusiveList<DetachedCall, MethodTag> queue;
 };
 
+/// What the calls of one session hold on one server. Each server has the session's whole limits, so the calls
+/// on a dead one block no other.
+struct SlotUsage {
+  std::uint32_t slot_count = 0;
+  /// Calls for which DetachedCall::is_deferred holds.
+  std::uint32_t deferred_count = 0;
+  std::uint32_t large_request_count = 0;
+  std::uint32_t deferred_large_count = 0;
+  std::uint32_t shared_credit_count = 0;
+};
+
 /// A session, and the object behind its handles. The endpoint derives from it, so that a call that finds a
 /// free slot touches one cache line of its session: the first.
 struct alignas(64) ClientSession : SessionBackend {
@@ -44,21 +56,23 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Returns the most slots that the session and the server allow. Those beyond `base_slot_count` take no
   /// shared credit from large messages.
   std::uint32_t get_max_slot_count() const;
-  /// Sets `slot_limit` to `base_slot_count` plus `deferred_count`, up to get_max_slot_count.
+  /// Sets `slot_limit` to `base_slot_count` plus the deferred calls, up to get_max_slot_count.
   void update_slot_limit();
-  std::uint32_t get_free_shared_credits() const;
+  SlotUsage& get_usage(std::uint64_t server_incarnation);
+  std::uint32_t count_free_shared_credits(const SlotUsage& server_usage) const;
 
   /// Large requests leave half of the slots to small calls; those of high priority leave one.
   bool has_slot_for_large_request(Priority priority) const {
     const std::uint32_t limit = std::min(slot_limit, base_slot_count);
-    return large_request_count < std::max(1U, priority == Priority::kHigh ? limit - 1 : limit / 2);
+    return usage.large_request_count < std::max(1U, priority == Priority::kHigh ? limit - 1 : limit / 2);
   }
   /// While deferred calls hold the slots of large requests, each method without one may take a further slot,
   /// unless the number of slots is fixed, or small calls would keep less than a quarter of `base_slot_count`.
   /// Returns the oldest such call, or null.
   DetachedCall* find_call_of_blocked_method() {
-    if (slot_limit <= base_slot_count || large_request_count - deferred_large_count >= base_slot_count / 2 ||
-        large_request_count + base_slot_count / 4 >= slot_limit)
+    if (slot_limit <= base_slot_count ||
+        usage.large_request_count - usage.deferred_large_count >= base_slot_count / 2 ||
+        usage.large_request_count + base_slot_count / 4 >= slot_limit)
       return nullptr;
     DetachedCall* call = nullptr;
     for (LargeRequestGroup& group : large_request_groups) {
@@ -86,7 +100,7 @@ struct alignas(64) ClientSession : SessionBackend {
 
   /// Returns the queued call that can take a slot now, or null.
   DetachedCall* get_ready_call() {
-    if (queued_count == 0 || used_slot_count >= slot_limit) return nullptr;
+    if (queued_count == 0 || usage.slot_count >= slot_limit) return nullptr;
     if (!large_queue.empty()) {
       if (has_slot_for_large_request(large_queue.front().priority)) return &large_queue.front();
       if (DetachedCall* call = find_call_of_blocked_method()) return call;
@@ -114,32 +128,26 @@ struct alignas(64) ClientSession : SessionBackend {
   std::uint32_t index = 0;
   /// See update_slot_limit.
   std::uint32_t slot_limit = 0;
-  std::uint32_t used_slot_count = 0;
   std::uint32_t queued_count = 0;
   /// The handles as one, calls, commands and capacity waiters. At zero the peer drops the session.
   std::uint32_t reference_count = 1;
   bool is_pinned = false;
   bool is_closed = false;
   std::uint8_t large_selection_count = 0;
+  /// On the server of Peer::server_incarnation.
+  SlotUsage usage;
 
   /// A zero `slot_count` or `credit_count` stays zero, because a redirect opens a session with these options.
   SessionOptions options;
   /// The upper limit that `options` imply.
   std::uint32_t max_slots = 0;
   std::uint32_t base_slot_count = 0;
-  /// Calls for which DetachedCall::is_deferred holds.
-  std::uint32_t deferred_count = 0;
   ReadyHook ready_hook;
   ReadyHook large_ready_hook;
   CallList queue;
   /// Requests of more than kMaxSmallMessageBytes, by descending priority.
   CallList large_queue;
   std::vector<LargeRequestGroup> large_request_groups;
-  std::uint32_t large_request_count = 0;
-  std::uint32_t deferred_large_count = 0;
-  std::uint32_t used_shared_credit_count = 0;
-  /// When a transfer last stopped sending for lack of a shared credit.
-  TimePoint credit_wait_time;
   /// When a call last left the queue for a slot while CallQueues::has_backlog held.
   TimePoint dequeue_time;
   /// Zero until a pinned session transmits a call, and kLostIncarnation once its peer has met another server.
@@ -161,9 +169,15 @@ struct Peer {
       : routes(std::move(selector)), verifier(std::move(service_name)), id(peer_id) {}
 
   std::size_t get_session_count() const { return sessions.size() - free_session_indices.size(); }
+  [[gnu::cold, gnu::noinline]] SlotUsage& find_former_usage(std::uint64_t incarnation,
+                                                            std::uint32_t session_index) {
+    return former_usage[incarnation][session_index];
+  }
 
   /// The connection for new calls, or null. Retiring connections finish their calls beside it.
   ClientConnection* connection = nullptr;
+  /// Of the server that takes new calls, or did so last.
+  std::uint64_t server_incarnation = 0;
   /// They share the small calls with `connection`, to use further threads of its server.
   std::vector<ClientConnection*> parallel_connections;
   /// Sessions for which get_ready_call() is not null, served round-robin.
@@ -207,6 +221,9 @@ struct Peer {
   std::vector<std::uint32_t> free_session_indices;
   /// Every connection to the server, `connection` included.
   std::vector<ClientConnection*> connections;
+  /// What the calls on other servers than that of `server_incarnation` hold, by incarnation and session
+  /// index.
+  std::map<std::uint64_t, std::map<std::uint32_t, SlotUsage>> former_usage;
   /// Consecutive connections that the server dropped before their first ack. The next handshake takes it.
   std::uint32_t eviction_count = 0;
   /// The key that the next handshake tries first, or one that is not in the ring for the first of the ring.
@@ -236,16 +253,22 @@ inline std::uint32_t ClientSession::get_max_slot_count() const {
 
 inline void ClientSession::update_slot_limit() {
   peer->total_slot_count -= slot_limit;
-  slot_limit = std::min(base_slot_count + deferred_count, get_max_slot_count());
+  slot_limit = std::min(base_slot_count + usage.deferred_count, get_max_slot_count());
   peer->total_slot_count += slot_limit;
 }
 
-inline std::uint32_t ClientSession::get_free_shared_credits() const {
+inline SlotUsage& ClientSession::get_usage(std::uint64_t server_incarnation) {
+  if (server_incarnation == peer->server_incarnation) [[likely]]
+    return usage;
+  return peer->find_former_usage(server_incarnation, index);
+}
+
+inline std::uint32_t ClientSession::count_free_shared_credits(const SlotUsage& server_usage) const {
   const std::uint32_t slot_count = get_max_slot_count();
   const std::uint32_t credit_count =
       options.credit_count != 0 ? options.credit_count : slot_count + kDefaultSharedCreditCount;
   const std::uint32_t shared_limit = std::min(credit_count, peer->max_credits) - slot_count;
-  return shared_limit - std::min(shared_limit, used_shared_credit_count);
+  return shared_limit - std::min(shared_limit, server_usage.shared_credit_count);
 }
 
 }  // namespace crpc::detail

@@ -181,14 +181,14 @@ void TransferSet::update_credits(DetachedCall& call) {
                 count_further_fragments(transfer.allowance_bytes, get_reply_fragment_bytes());
   // After the datagram size has shrunk, the same bytes make more fragments than they took credits.
   set_shared_credits(call, std::min<std::size_t>(credit_count, transfer.shared_credit_count +
-                                                                   call.session->get_free_shared_credits()));
+                                                                   calls_.count_free_shared_credits(call)));
 }
 
 void TransferSet::set_shared_credits(DetachedCall& call, std::size_t credit_count) {
   const std::uint32_t previous_count =
       std::exchange(call.transfer->shared_credit_count, static_cast<std::uint32_t>(credit_count));
-  CRPC_ASSERT(previous_count <= call.session->used_shared_credit_count);
-  call.session->used_shared_credit_count += call.transfer->shared_credit_count - previous_count;
+  CRPC_ASSERT(previous_count <= calls_.get_usage(call).shared_credit_count);
+  calls_.get_usage(call).shared_credit_count += call.transfer->shared_credit_count - previous_count;
   context_.statistics.shared_credits_in_use += credit_count - previous_count;
 }
 
@@ -262,7 +262,7 @@ std::size_t TransferSet::count_sendable_bytes(const DetachedCall& call) const {
   if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0 || transfer.awaits_admission)
     return scheduler.get_lost_bytes();
   const std::size_t credit_bytes =
-      (1 + transfer.shared_credit_count + call.session->get_free_shared_credits()) *
+      (1 + transfer.shared_credit_count + calls_.count_free_shared_credits(call)) *
       (is_pull ? get_reply_fragment_bytes() : channel_.get_fragment_bytes());
   return std::min(scheduler.get_unsent_bytes(),
                   credit_bytes - std::min(credit_bytes, scheduler.get_outstanding_bytes()));
@@ -329,8 +329,6 @@ bool TransferSet::write_transfer(PacketBuilder& builder, DetachedCall& call, std
   };
   const std::size_t previous_bytes = count_bytes();
   const bool has_room = write_ranges(builder, call, pull_budget);
-  if (transfer.scheduler.get_unsent_bytes() > 0 && call.session->get_free_shared_credits() == 0)
-    call.session->credit_wait_time = builder.get_time();
   const std::size_t byte_count = count_bytes() - previous_bytes;
   overtaking_bytes_ = transfer.rank % 2 != 0
                           ? std::min(overtaking_bytes_ + byte_count, 2 * kMaxOvertakingBytes)
@@ -432,7 +430,7 @@ std::size_t TransferSet::grant_allowance(PacketBuilder& builder, DetachedCall& c
   std::size_t byte_count = predictor_.predict_transfer_bytes(call.method);
   if (byte_count == 0) return 0;
   update_credits(call);
-  const std::size_t credit_bytes = (1 + call.session->get_free_shared_credits()) * get_reply_fragment_bytes();
+  const std::size_t credit_bytes = (1 + calls_.count_free_shared_credits(call)) * get_reply_fragment_bytes();
   byte_count = std::min({byte_count, credit_bytes, pull_budget, builder.get_free_pull_bytes()});
   call.transfer->allowance_bytes = static_cast<std::uint32_t>(byte_count);
   if (byte_count > 0) record_pull(builder, call, SentItem::Kind::kAllowance, {0, byte_count}, pull_budget);
@@ -442,8 +440,7 @@ std::size_t TransferSet::grant_allowance(PacketBuilder& builder, DetachedCall& c
 std::optional<Bottleneck> TransferSet::find_bottleneck() const {
   for (const DetachedCall& call : transfers_) {
     if (call.transfer->scheduler.get_unsent_bytes() == 0) continue;
-    return call.session->get_free_shared_credits() == 0 ? Bottleneck::kCredits
-                                                        : Bottleneck::kCongestionWindow;
+    return calls_.count_free_shared_credits(call) == 0 ? Bottleneck::kCredits : Bottleneck::kCongestionWindow;
   }
   return std::nullopt;
 }

@@ -26,19 +26,6 @@ constexpr Duration kLostRequestKeepaliveInterval = std::chrono::milliseconds(25)
 constexpr std::uint8_t kMaxNoticeAnswerCount = 3;
 constexpr Duration kMinNoticeAnswerGap = std::chrono::milliseconds(10);
 
-/// A silent server may only be paused, so its calls keep their slots after another server has taken over.
-/// From this much silence on they give way to calls that wait for a slot or for credits.
-constexpr Duration kSupersededSilence = std::chrono::milliseconds(1500);
-/// The same after the application has named the successor, as when it promotes a standby.
-constexpr Duration kReplacedSilence = std::chrono::milliseconds(40);
-/// The silence may have begun with a pause of the whole server, so this much of it must follow the detection
-/// of a stuck thread.
-constexpr Duration kMinStuckDuration = std::chrono::milliseconds(500);
-constexpr CallError kSuperseded{Status::kSessionReset,
-                                {"the server was silent, and another one answers for its name or address"}};
-constexpr CallError kThreadStuck{Status::kSessionReset,
-                                 {"the server answers, but the thread of this connection was silent"}};
-
 }  // namespace
 
 CallError make_give_up_error(const char* format, Duration timeout) {
@@ -119,28 +106,6 @@ bool Liveness::take_incarnation_query() {
          recovery_->get_silence_duration() >=
              RttEstimator::compute_stall_duration(recovery_->get_probe_timeout()) &&
          recovery_->get_probe_count() % kProbesPerIncarnationQuery == 0;
-}
-
-bool Liveness::record_silence(bool is_server_answering, bool has_parallel_connections, TimePoint now) {
-  stuck_probe_count_ = is_server_answering ? stuck_probe_count_ + 1 : 0;
-  if (!is_thread_stuck()) return false;
-  stuck_time_ = now;
-  had_parallel_connections_ = has_parallel_connections;
-  return true;
-}
-
-std::optional<Liveness::Supersession> Liveness::find_supersession(bool is_replaced, TimePoint other_ack_time,
-                                                                  TimePoint now) const {
-  const bool is_for_stuck_thread = is_thread_stuck() && !is_replaced;
-  Duration excess_silence =
-      recovery_->get_silence_duration() - (is_replaced ? kReplacedSilence : kSupersededSilence);
-  if (is_for_stuck_thread) excess_silence = std::min(excess_silence, now - stuck_time_ - kMinStuckDuration);
-  if (excess_silence < Duration::zero()) return std::nullopt;
-  // A session with more calls than slots always waits for one, although its other connections serve it.
-  const bool awaits_handler =
-      is_for_stuck_thread && had_parallel_connections_ && other_ack_time >= now - kSupersededSilence;
-  return Supersession{now - excess_silence, is_for_stuck_thread ? kThreadStuck : kSuperseded,
-                      !awaits_handler};
 }
 
 }  // namespace crpc::detail

@@ -84,21 +84,11 @@ class Liveness {
   // A server that answers route probes, but not this connection, has a stuck thread.
 
   /// The connection is silent at a probe timeout. Returns true if that makes its thread count as stuck.
-  bool record_silence(bool is_server_answering, bool has_parallel_connections, TimePoint now);
+  bool record_silence(bool is_server_answering) {
+    stuck_probe_count_ = is_server_answering ? stuck_probe_count_ + 1 : 0;
+    return is_thread_stuck();
+  }
   bool is_thread_stuck() const { return stuck_probe_count_ == RouteSearch::kAttemptCount; }
-
-  /// From `start_time` on, the calls of a silent connection give way to those that wait for a slot or
-  /// credits.
-  struct Supersession {
-    TimePoint start_time;
-    CallError error;
-    /// Otherwise they give way only to a wait for credits.
-    bool is_for_slots;
-  };
-  /// Another connection takes the new calls. `is_replaced` tells that the application has named its server.
-  /// `other_ack_time` is when the latest acked packet of another connection to this server left.
-  std::optional<Supersession> find_supersession(bool is_replaced, TimePoint other_ack_time,
-                                                TimePoint now) const;
 
  private:
   CoreContext& context_;
@@ -109,12 +99,8 @@ class Liveness {
   Duration validity_period_{};
   /// Set from a valid RESET until the server sends data again.
   const CallError* reset_error_ = nullptr;
-  /// When the thread last became stuck.
-  TimePoint stuck_time_;
   /// Consecutive probe timeouts although the server answers route probes.
   std::uint8_t stuck_probe_count_ = 0;
-  /// The peer had parallel connections at `stuck_time_`.
-  bool had_parallel_connections_ = false;
   /// A key rejection expires after this many further probes.
   std::uint8_t key_rejection_lifetime_ = 0;
   bool is_notice_answer_due_ = false;

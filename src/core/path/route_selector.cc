@@ -26,11 +26,7 @@ bool RouteSelector::has_host_name() const {
 }
 
 void RouteSelector::change_route(Route route, std::uint64_t incarnation) {
-  if (route.address != route_.address) {
-    redirect_incarnation_.reset();
-    // A later return to the first address is not the application's choice.
-    if (route_.address == first_address_) has_replaced_list_ = false;
-  }
+  if (route.address != route_.address) redirect_incarnation_.reset();
   route_ = std::move(route);
   incarnation_ = incarnation;
   failure_search_.reset();
@@ -101,7 +97,6 @@ void RouteSelector::apply_addresses() {
   const std::vector<Address> addresses = name_.get_addresses();
   const bool has_new_first_address = std::exchange(first_address_, addresses.front()) != addresses.front();
   if (!has_host_name()) {
-    has_replaced_list_ = true;
     return_search_.reset();
     const bool was_redirected = std::exchange(redirect_incarnation_, std::nullopt).has_value();
     if ((has_new_first_address || was_redirected) && route_.address != first_address_)

@@ -35,9 +35,6 @@ class RouteSelector {
   /// True if the name has an address other than that of the route.
   bool has_other_address() const;
   bool has_left_first_address() const { return route_.address != first_address_; }
-  /// True if the application's latest list has the route's address as its first, and the route has not left
-  /// it since.
-  bool is_chosen_by_application() const { return has_replaced_list_ && route_.address == first_address_; }
   /// True if `incarnation` has answered the search on the current route, and is below max_connections. A
   /// connection that stays silent nevertheless is on a thread that hangs, and a new one would help.
   bool would_server_accept_connection(std::uint64_t incarnation) const;
@@ -96,7 +93,6 @@ class RouteSelector {
   std::optional<std::uint64_t> redirect_incarnation_;
   /// Of the latest redirect that was applied.
   TimePoint redirect_attempt_time_;
-  bool has_replaced_list_ = false;
 };
 
 }  // namespace crpc::detail
