@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "consensus/shard_fixture.h"
 
 namespace crpc::replication::detail::simulation {
@@ -22,6 +24,17 @@ class ShardRecoveryTest : public ShardFixture {
     for (const std::size_t node_index : {kA, kB, kC})
       shard->get_disk(node_index).restore_image(images[node_index]);
     start_all_processes();
+  }
+};
+
+class KnownIssueShardRecoveryTest : public ShardRecoveryTest {
+ protected:
+  void expect_no_violation() {
+    try {
+      run_for(seconds(3));
+    } catch (const Violation& violation) {
+      ADD_FAILURE() << violation.what();
+    }
   }
 };
 
@@ -77,6 +90,23 @@ TEST_F(ShardRecoveryTest, OldDirectoriesOfAnUninterruptedEpochAllowNoColdStart) 
   restart_from_images(images);
   run_for(seconds(3));
   EXPECT_THAT(get_status(kA).refusal_reason, HasSubstr("the data directories are outdated"));
+}
+
+TEST_F(KnownIssueShardRecoveryTest, RecentCopiesOfAllDirectoriesAllowNoColdStart) {
+  options.has_disks = true;
+  start_shard();
+  const std::vector<DiskImage> images = save_all_disks();
+  commit_command();
+  restart_from_images(images);
+  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "lost-entry");
+}
+
+TEST_F(KnownIssueShardRecoveryTest, FirstRecordCreatesNoShardAfterAllReplicasAreLost) {
+  start_shard();
+  for (const std::size_t node_index : {kA, kB, kC}) shard->kill_process(node_index);
+  shard->get_store().set_records(kService, {shard->get_written_records().front()});
+  start_all_processes();
+  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "two-primaries");
 }
 
 TEST_F(ShardRecoveryTest, RecoveryOfARestoredStoreKeepsTheNewAddresses) {
