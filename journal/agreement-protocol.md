@@ -94,3 +94,8 @@ peak memory was 33 MB above the others'.
 - A takeover restarts a copy, even one of 8 GB.
 - An application that is silent for long before its first chunk, or after the last, cannot be copied while the log grows by over 1 GiB in that time.
 - The source of a copy applies its backlog before it can serve, so a takeover during a long rebuild has a longer gap.
+
+## A stop right after a crash
+
+Two of 25,000 seeds of the whole-stack simulator let a member stop 4 to 27 ms after another had crashed, and the shard then needed a recovery. The crashed one still counted as
+current, because it had answered within an election timeout. The permission now also waits until each member has answered a heartbeat that left after the request.

@@ -88,6 +88,16 @@ TEST_F(MembershipTest, SuccessorThatMayLeaveHandsOverAlthoughAllMembersAreStoppi
   commit_command();
 }
 
+TEST_F(MembershipTest, NoMemberLeavesRightAfterAnotherHasCrashed) {
+  start_shard();
+  shard->kill_process(kB);
+  get_consensus(kC).request_leave();
+  run_for(seconds(1));
+  EXPECT_FALSE(get_consensus(kC).can_leave());
+  shard->start_process(kB);
+  wait_until([&] { return get_consensus(kC).can_leave(); });
+}
+
 TEST_F(MembershipTest, ProcessesThatStopDuringTheCreationDoNotStrandTheShard) {
   shard.emplace(1, options);
   shard->get_store().set_faults({.min_delay = milliseconds(20), .max_delay = milliseconds(30)});

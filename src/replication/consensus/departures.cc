@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace crpc::replication::detail::agreement {
 
@@ -82,6 +83,7 @@ bool Departures::detect_slowness() {
 
 void Departures::choose_leaver() {
   leaver_id_ = 0;
+  const MemberId previous_id = std::exchange(next_leaver_id_, 0);
   // The previous primary may have let this process go while its takeover was under way.
   if (membership_.is_changing() || process_.leave_state == LeaveState::kPermitted) return;
   const MemberSet& members = membership_.get_record().members;
@@ -91,10 +93,16 @@ void Departures::choose_leaver() {
     const bool can_spare = std::ranges::all_of(members, [&](const Member& other) {
       return other.id == candidate.id || membership_.is_member_current(other);
     });
-    if (can_spare) {
-      leaver_id_ = candidate.id;
-      return;
-    }
+    if (!can_spare) continue;
+    // A member that has just crashed still looks current, so each must answer one more heartbeat.
+    next_leaver_id_ = candidate.id;
+    if (previous_id != candidate.id) confirmation_round_ = process_.round;
+    const bool is_confirmed = std::ranges::all_of(members, [&](const Member& other) {
+      const PeerReplicator* other_peer = peers_.find_by_id(other.id);
+      return other_peer == nullptr || other_peer->get_report().round >= confirmation_round_;
+    });
+    if (is_confirmed) leaver_id_ = candidate.id;
+    return;
   }
 }
 

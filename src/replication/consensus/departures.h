@@ -35,6 +35,9 @@ class Departures {
   RunTime handover_deadline_{};
   /// The one member that may stop. It counts as gone until it is replaced.
   MemberId leaver_id_ = 0;
+  /// It becomes that one when the members have answered `confirmation_round_`.
+  MemberId next_leaver_id_ = 0;
+  std::uint64_t confirmation_round_ = 0;
   /// The entry whose way to a majority is being timed.
   LogIndex probe_index_ = 0;
   RunTime probe_time_{};
