@@ -90,6 +90,27 @@ INSTANTIATE_TEST_SUITE_P(
                       TakeoverCase{"BackupCrash", Failure::kBackupCrash, 10ms}),
     ::testing::PrintToStringParamName());
 
+// With hundreds of clients, each further handshake adds about 10 ms to the gap.
+TEST_P(TakeoverTest, ClientsNeedAboutOneHandshakeEach) {
+  simulation_.set_default_link({.latency = 100us});
+  start_cluster();
+  BankWorkload workload(simulation_, get_machines().get_seeds(), kBankService, 1,
+                        {.client_count = 4, .mean_burst_interval = 1ms});
+  const auto count_handshakes = [&] {
+    std::uint64_t count = 0;
+    for (Node* client : workload.get_clients())
+      count += client->get_endpoint().get_statistics().handshakes_completed;
+    return count;
+  };
+  simulation_.run_for(1s);
+  const std::uint64_t earlier_count = count_handshakes();
+  inject_failure(workload.get_clients());
+  simulation_.run_for(150ms);
+  const bool is_reachable = GetParam().failure == Failure::kPartitionFromBackups;
+  // A primary that refuses for longer than a tick gets a connection too.
+  EXPECT_LE(count_handshakes() - earlier_count, is_reachable ? 8U : 5U);
+}
+
 // Refused attempts to open a connection must not teach its congestion control that the path is slow.
 TEST_F(ShardedTest, BacklogLeavesPromptlyAfterTheShardHasRefusedForLong) {
   simulation_.set_default_link({.latency = 1ms, .faults = {.loss = 0.03}});

@@ -16,6 +16,8 @@ constexpr Duration kMaxAttemptBackoff = std::chrono::milliseconds(50);
 constexpr int kAttemptBackoffDivisor = 16;
 /// A client with calls learns of replaced replicas this often, while it still knows one that answers.
 constexpr Duration kRefreshInterval = std::chrono::seconds(5);
+/// The first refresh also connects to the backups, which saves a takeover two of its three handshakes.
+constexpr Duration kFirstRefreshDelay = std::chrono::milliseconds(800);
 /// It covers the transfer of a large result. A new primary gets a new request at once.
 constexpr Duration kResolveTimeout = std::chrono::seconds(30);
 /// After this long the release of a connection is left to its expiry.
@@ -23,6 +25,12 @@ constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
 constexpr std::size_t kMaxDelayedCalls = 16384;
 
 constexpr CallError kPrimaryDeposed{Status::kSessionReset, {"its server is no longer the shard's primary"}};
+
+/// Clients that started together would otherwise all connect to the backups at once.
+Duration draw_refresh_delay(crpc::detail::EventLoop& loop, Duration max_delay) {
+  const auto jitter = crpc::detail::draw_random<std::uint16_t>(loop.get_context().entropy);
+  return max_delay - max_delay / 2 * jitter / UINT16_MAX;
+}
 
 }  // namespace
 
@@ -59,7 +67,7 @@ ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::
               .on_refusal = [this](Status status,
                                    std::string reason) { set_refusal_reason(status, std::move(reason)); }})),
       retained_calls_(loop.get_client().get_queues()),
-      refresh_time_(draw_refresh_time(loop.get_time())) {
+      refresh_time_(loop.get_time() + draw_refresh_delay(loop, kFirstRefreshDelay)) {
   if (const auto& location = locator_->get_location()) {
     peer_.routes.set_only_address(location->primary);
     connect_time_ = TimePoint{};
@@ -73,6 +81,7 @@ ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::
 // The core's notifications.
 
 bool ShardResolver::handle_queue_change(TimePoint now) {
+  has_queue_change_ = true;
   start_ticks(now);
   return now >= connect_time_;
 }
@@ -89,12 +98,19 @@ void ShardResolver::handle_connection_change(ClientConnection& connection, TimeP
   }
   if (connection.get_state() != ClientConnection::State::kClosed) return;
   Connection& ended = connections_.at(connection.get_id());
+  // Unless the client has ended it, a takeover is the likely cause. The backups get a tick to report that,
+  // which saves handshakes with the old primary.
+  const TimePoint request_time = ended.state == ConnectionState::kDeposed ? now : now + kTickInterval;
   ended = {.state = ConnectionState::kEnded,
            .proof = ended.proof,
            .epoch = ended.epoch,
+           .request_time = request_time,
            .request_number = ended.request_number + 1,
            .end_time = now};
-  if (retained_calls_.has_unresolved_calls(connection.get_id())) record_failure(now);
+  if (retained_calls_.has_unresolved_calls(connection.get_id())) {
+    record_failure(now);
+    connect_time_ = std::max(connect_time_, request_time);
+  }
   schedule_step(TimePoint{});
 }
 
@@ -122,7 +138,7 @@ ShardResolver::Verdict ShardResolver::judge_answer(std::uint64_t connection_id, 
     Connection& connection = connections_.at(connection_id);
     connection.state = std::max(connection.state, ConnectionState::kRefusing);
     connection.core->find_exchange()->set_admission_paused(true);
-    connect_time_ = record_failure(now);
+    connect_time_ = std::max(record_failure(now), now + kTickInterval);
     set_refusal_reason(Status::kUnavailable, CallResult(answer).get_error_message());
     return call.is_completed ? Verdict::kReport : Verdict::kTakeCall;
   }
@@ -224,15 +240,16 @@ void ShardResolver::run_tick(TimePoint now) {
     stall_time_ = TimePoint::max();
     if (locator_->get_location()) refusal_reason_.clear();
   }
-  if (now >= refresh_time_ && locator_->get_location()) {
-    refresh_time_ = draw_refresh_time(now);
-    locator_->refresh_location();
-  }
   const bool has_calls = stall_time_ <= now || peer_.queued_count + retained_calls_.get_delayed_count() > 0 ||
                          std::ranges::any_of(connections_, [](const auto& entry) {
                            ClientConnection* const core = entry.second.core;
                            return core != nullptr && core->find_exchange()->get_call_count() > 0;
                          });
+  const bool is_in_use = std::exchange(has_queue_change_, false) || has_calls;
+  if (is_in_use && now >= refresh_time_ && locator_->get_location()) {
+    refresh_time_ = now + draw_refresh_delay(loop_, kRefreshInterval);
+    locator_->refresh_location();
+  }
   tick_time_ = has_calls ? now + kTickInterval : TimePoint::max();
 }
 
@@ -250,12 +267,6 @@ bool ShardResolver::detect_stall(TimePoint now) {
   }
   return has_stalled_call || retained_calls_.has_unresolved_calls() ||
          (peer_.queued_count > 0 && !has_open_connection);
-}
-
-// Clients that started together would otherwise all connect to the backups at once.
-TimePoint ShardResolver::draw_refresh_time(TimePoint now) const {
-  const auto jitter = crpc::detail::draw_random<std::uint16_t>(loop_.get_context().entropy);
-  return now + kRefreshInterval - kRefreshInterval / 2 * jitter / UINT16_MAX;
 }
 
 void ShardResolver::follow_new_primary(TimePoint now) {

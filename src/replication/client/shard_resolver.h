@@ -106,6 +106,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
   /// The peer opens no connection before this time.
   TimePoint connect_time_ = TimePoint::max();
   TimePoint refresh_time_;
+  /// Since the latest tick.
+  bool has_queue_change_ = false;
   bool has_new_primary_ = false;
   bool is_shut_down_ = false;
   Status refusal_status_ = Status::kUnavailable;
