@@ -336,10 +336,8 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   if (kind == AnswerKind::kRefusal &&
       read_layout<Refusal>(answer.get_payload())->reason == RefusalReason::kMemoryLimit)
     releases_.record_memory_refusal(now);
-  if (has_resolver() && (kind == AnswerKind::kFailure || kind == AnswerKind::kRefusal)) [[unlikely]] {
-    DetachedCall* call = find_open_call(sequence);
-    if (call != nullptr && !consult_resolver(*call, answer, now)) return false;
-  }
+  if (has_resolver() && (kind == AnswerKind::kFailure || kind == AnswerKind::kRefusal)) [[unlikely]]
+    offer_refused_call(sequence, answer, now);
   if (kind != AnswerKind::kPending && calls_.is_requested(sequence)) {
     record_outcome_delay(Duration::zero());
     record_refusal(calls_.window[sequence], answer, now);
@@ -362,13 +360,13 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   return true;
 }
 
-bool CallExchange::consult_resolver(DetachedCall& call, const AnswerEntry& answer, TimePoint now) {
-  if (!is_resolvable(call)) return true;
-  const Completion completion = describe_answer(call, answer);
-  const CallResolver::Verdict verdict = resolver_->judge_answer(connection_id_, call, completion, now);
-  if (verdict == CallResolver::Verdict::kTakeCall)
-    resolver_->take_refused_call(split_call(call), completion, now);
-  return verdict != CallResolver::Verdict::kDropAnswer;
+void CallExchange::offer_refused_call(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now) {
+  DetachedCall* call = find_open_call(sequence);
+  if (call == nullptr || !is_resolvable(*call)) return;
+  const Completion refusal = describe_answer(*call, answer);
+  if (refusal.execution == Execution::kNotExecuted &&
+      resolver_->handle_refusal(connection_id_, *call, refusal, now))
+    resolver_->take_refused_call(split_call(*call), refusal, now);
 }
 
 void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, TimePoint now) {

@@ -260,8 +260,8 @@ class CallExchange {
   /// Moves the request and the callbacks of `call` to the result, which holds no slot. `call` remains as a
   /// completed one, because its byte ranges in flight still hold credits.
   DetachedCall& split_call(DetachedCall& call);
-  /// Applies the resolver's verdict on a failure or a refusal. Returns false if `answer` is to be dropped.
-  bool consult_resolver(DetachedCall& call, const AnswerEntry& answer, TimePoint now);
+  /// Passes the call `sequence` to the resolver if `answer` is a refusal after which that repeats it.
+  void offer_refused_call(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now);
   void query_call(DetachedCall& call);
   void start_push(DetachedCall& call);
 

@@ -20,12 +20,6 @@ using CallSelector = std::function<std::optional<CallError>(const Call&)>;
 /// run callbacks.
 class CallResolver {
  public:
-  enum class Verdict : std::uint8_t {
-    kReport,      ///< The answer is the call's outcome.
-    kTakeCall,    ///< The call was not executed, and goes to take_refused_call.
-    kDropAnswer,  ///< The server gets no acknowledgement, and the resolver will end the connection.
-  };
-
   virtual ~CallResolver() = default;
 
   /// The peer's queues have changed. Returns whether it may open a connection now.
@@ -37,9 +31,10 @@ class CallResolver {
   /// Returns the error of a call that has expired in its queue, if the resolver knows the cause.
   virtual std::optional<CallError> explain_queue_timeout() const = 0;
 
-  /// `answer` is a failure or a refusal.
-  virtual Verdict judge_answer(std::uint64_t connection_id, const Call& call, const Completion& answer,
-                               TimePoint now) = 0;
+  /// A server has not executed `call`. Returns true if the call is to go to take_refused_call, instead of
+  /// completing with `refusal`.
+  virtual bool handle_refusal(std::uint64_t connection_id, const Call& call, const Completion& refusal,
+                              TimePoint now) = 0;
   /// These two take over a call that holds no slot, with its deadline and its callbacks.
   virtual void take_refused_call(DetachedCall& call, const Completion& refusal, TimePoint now) = 0;
   virtual void take_unresolved_call(std::uint64_t connection_id, DetachedCall& call) = 0;

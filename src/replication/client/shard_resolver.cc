@@ -131,22 +131,20 @@ std::optional<CallError> ShardResolver::explain_queue_timeout() const {
   return CallError{refusal_status_, {}, &refusal_reason_};
 }
 
-ShardResolver::Verdict ShardResolver::judge_answer(std::uint64_t connection_id, const Call& call,
-                                                   const Completion& answer, TimePoint now) {
-  if (answer.execution != Execution::kNotExecuted) return Verdict::kReport;
-  if (answer.error_code == kNotServingErrorCode || answer.status == Status::kServerDraining) {
+bool ShardResolver::handle_refusal(std::uint64_t connection_id, const Call& call, const Completion& refusal,
+                                   TimePoint now) {
+  if (refusal.error_code == kNotServingErrorCode || refusal.status == Status::kServerDraining) {
     Connection& connection = connections_.at(connection_id);
     connection.state = std::max(connection.state, ConnectionState::kRefusing);
     connection.core->find_exchange()->set_admission_paused(true);
     connect_time_ = std::max(record_failure(now), now + kTickInterval);
-    set_refusal_reason(Status::kUnavailable, CallResult(answer).get_error_message());
-    return call.is_completed ? Verdict::kReport : Verdict::kTakeCall;
+    set_refusal_reason(Status::kUnavailable, CallResult(refusal).get_error_message());
+    return !call.is_completed;
   }
   // Each delay doubles the call's age, so an overloaded shard gets few repetitions, and none that is late.
-  const bool is_repeated = answer.status == Status::kServerOverloaded && !call.is_completed &&
-                           call.deadline - now > 3 * std::max(now - call.submit_time, kTickInterval) &&
-                           retained_calls_.get_delayed_count() < kMaxDelayedCalls;
-  return is_repeated ? Verdict::kTakeCall : Verdict::kReport;
+  return refusal.status == Status::kServerOverloaded && !call.is_completed &&
+         call.deadline - now > 3 * std::max(now - call.submit_time, kTickInterval) &&
+         retained_calls_.get_delayed_count() < kMaxDelayedCalls;
 }
 
 void ShardResolver::take_refused_call(DetachedCall& call, const Completion& refusal, TimePoint now) {

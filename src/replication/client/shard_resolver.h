@@ -31,8 +31,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
   void handle_connection_change(ClientConnection& connection, TimePoint now) override;
   bool handle_connect_error(const CallError& error) override;
   std::optional<CallError> explain_queue_timeout() const override;
-  Verdict judge_answer(std::uint64_t connection_id, const Call& call, const Completion& answer,
-                       TimePoint now) override;
+  bool handle_refusal(std::uint64_t connection_id, const Call& call, const Completion& refusal,
+                      TimePoint now) override;
   void take_refused_call(DetachedCall& call, const Completion& refusal, TimePoint now) override;
   void take_unresolved_call(std::uint64_t connection_id, DetachedCall& call) override;
   void abandon_calls(const CallSelector& select_call, TimePoint now) override;
