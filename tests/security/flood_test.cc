@@ -76,6 +76,33 @@ TEST_F(FloodTest, ReplaysOfOneHelloCauseOneKeyExchange) {
   EXPECT_EQ(count_key_exchanges(), 2U);
 }
 
+// A connection starts without a path challenge, so only its own address may receive its WELCOME.
+TEST_F(FloodTest, EarlierCopyOfAHelloDirectsNoDataToItsForgedSource) {
+  start_nodes();
+  const Address forged_source = add_client().get_address();
+  drop_datagrams(DatagramType::kHello);
+  const TrackedCall& call = submit_call(kEcho, "a");
+  RecordedDatagram hello = wait_for_datagram();
+  drop_filter = {};
+  hello.source = forged_source;
+  deliver_datagram(hello);
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+  for (const RecordedDatagram& datagram : datagrams)
+    EXPECT_FALSE(datagram.get_type() == DatagramType::kServerData && datagram.destination == forged_source);
+}
+
+TEST_F(FloodTest, ReplaysOfAHelloWithARetryTokenFromOtherAddressesCauseNoKeyExchange) {
+  start_nodes({.limits = kLimits});
+  RecordedDatagram hello = make_hello(100, request_retry_token());
+  deliver_datagram(hello);
+  for (int index = 0; index < 10; ++index) {
+    hello.source = add_client().get_address();
+    deliver_datagram(hello);
+    EXPECT_EQ(datagrams.back().get_type(), DatagramType::kNotice);
+  }
+  EXPECT_EQ(count_key_exchanges(), 65U);
+}
+
 TEST_F(FloodTest, ReplayedHellosAreBoundedAndEvictNoClient) {
   for (const auto& [server_limits, replay_limit] :
        {std::pair(kLimits, 64U), {Limits{.max_connections = 66}, 65U}, {Limits{}, 256U}}) {

@@ -77,7 +77,7 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
     send_notice(received, NoticeReason::kUseOtherKey, 0, false);
   } else if (parameters->service_name.empty() &&
              datagram.size() < compute_welcome_bytes(context_.options.service_name.get_text().size())) {
-    send_notice(received, NoticeReason::kRetry, make_retry_token(now));
+    send_notice(received, NoticeReason::kRetry, make_retry_token(received.source, now));
   } else {
     handle_connection_request(received, *parameters, now);
   }
@@ -91,8 +91,9 @@ void HandshakeResponder::handle_connection_request(ReceivedHello received,
     return send_notice(received, NoticeReason::kWrongService);
   }
   received.key_exchange = *parameters.key_exchange;
-  received.is_fresh = parameters.retry_token && make_retry_token(now) - *parameters.retry_token <=
-                                                    static_cast<std::uint64_t>(kRetryTokenLifetime.count());
+  received.is_fresh =
+      parameters.retry_token && make_retry_token(received.source, now) - *parameters.retry_token <=
+                                    static_cast<std::uint64_t>(kRetryTokenLifetime.count());
   const std::size_t index = group_ != nullptr ? group_->assign_socket(received.hello, now) : socket_index_;
   index == socket_index_ ? admit_hello(received, now) : group_->get_inbox(index).add_hello(received, now);
 }
@@ -104,8 +105,9 @@ void HandshakeResponder::count_wrong_service_handshake(const Nonce& client_nonce
   ++context_.statistics.wrong_service_handshakes;
 }
 
-std::uint64_t HandshakeResponder::make_retry_token(TimePoint now) const {
-  return connections_.get_incarnation() +
+std::uint64_t HandshakeResponder::make_retry_token(const Address& source, TimePoint now) const {
+  const Sha256Digest ip_digest = compute_sha256({std::as_bytes(std::span(source.ip))});
+  return connections_.get_incarnation() + *read_layout<WireInteger<8>>(ip_digest) +
          static_cast<std::uint64_t>(now.time_since_epoch() / std::chrono::milliseconds(1));
 }
 
@@ -130,7 +132,7 @@ bool HandshakeResponder::check_freshness(const ReceivedHello& received, TimePoin
       (queue_.size() < connections_.count_free_entries() &&
        queue_.size() + connections_.get_unconfirmed_count() < kMaxHandshakesWithoutToken))
     return true;
-  send_notice(received, NoticeReason::kRetry, make_retry_token(now));
+  send_notice(received, NoticeReason::kRetry, make_retry_token(received.source, now));
   return false;
 }
 
@@ -145,10 +147,16 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
   if (is_known && (attempt->second.connection_id == 0 || (connection != nullptr && connection->is_confirmed)))
     return;
   if (!check_capacity(received, now)) return;
-  if (connection != nullptr) return send_welcome(received, *connection, attempt->second.answer);
+  if (connection != nullptr) {
+    // Only the WELCOME shows that the client receives at the address of the connection.
+    if (connection->channel.address.ip == received.source.ip)
+      return send_welcome(received, *connection, attempt->second.answer);
+    if (!received.is_fresh)
+      return send_notice(received, NoticeReason::kRetry, make_retry_token(received.source, now));
+  }
   if (!check_freshness(received, now)) return;
   if (queue_.size() == kMaxQueuedHellos) {
-    send_notice(queue_.front(), NoticeReason::kBusy, make_retry_token(now));
+    send_notice(queue_.front(), NoticeReason::kBusy, make_retry_token(queue_.front().source, now));
     attempts_.erase(get_attempt_id(queue_.front().hello));
     queue_.pop_front();
   }

@@ -61,8 +61,9 @@ class HandshakeResponder {
   /// Returns nothing if the HELLO gets no connection.
   std::optional<Attempt> accept_connection(const ReceivedHello& received, TimePoint now);
   void expire_attempts(TimePoint receive_horizon);
-  /// A token is no secret. The HELLO's tag covers it, so only the holder of a key can use it.
-  std::uint64_t make_retry_token(TimePoint now) const;
+  /// A token is no secret. The HELLO's tag covers it, so only the holder of a key can use it. It is valid
+  /// only from the IP address of `source`.
+  std::uint64_t make_retry_token(const Address& source, TimePoint now) const;
   /// Ignores a retransmitted HELLO, whose nonce is in `wrong_service_nonces_`.
   void count_wrong_service_handshake(const Nonce& client_nonce);
 
