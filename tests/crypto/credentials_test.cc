@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "crypto/key_log.h"
 #include "crypto/test_vectors.h"
 
 namespace crpc::detail {
@@ -201,6 +202,24 @@ TEST_F(KeyFileTest, StopsReadingAtTheSizeLimit) {
   EXPECT_THAT(load_keys(), ElementsAre(kFirstKey));
   path_ = "/dev/zero";
   expect_load_error("key file '{}' is larger than the limit of 65536 bytes");
+}
+
+using KeyLogTest = KeyFileTest;
+
+TEST_F(KeyLogTest, WritesOnlyToAFileThatNoOtherUserCanRead) {
+  EXPECT_EQ(append_to_private_file(path_, "a"), std::nullopt);
+  EXPECT_EQ(append_to_private_file(path_, "b"), std::nullopt);
+  const std::string link_path = directory_ + "/link";
+  std::filesystem::create_symlink(path_, link_path);
+  EXPECT_THAT(append_to_private_file(link_path, "c"), ::testing::Optional(HasSubstr("symbolic link")));
+  ASSERT_EQ(chmod(path_.c_str(), 0644), 0);
+  EXPECT_THAT(append_to_private_file(path_, "d"), ::testing::Optional(HasSubstr("mode 0644")));
+  EXPECT_EQ(std::filesystem::file_size(path_), 2U);
+}
+
+TEST_F(KeyLogTest, FifoWithoutAReaderDoesNotBlock) {
+  ASSERT_EQ(mkfifo(path_.c_str(), 0600), 0);
+  EXPECT_NE(append_to_private_file(path_, "a"), std::nullopt);
 }
 
 }  // namespace
