@@ -116,6 +116,15 @@ TEST_F(AuditorTest, ReportsSlotBeyondLimit) {
   expect_violation(kThird.encode_request(), "slots_exceeded");
 }
 
+TEST_F(AuditorTest, AuditsTheFramesAfterMethodHoldAndClose) {
+  send_to_server(encode_fields({{11, 1}, {UINT64_MAX, 8}}) + kFirst.encode_request());
+  const std::string hold = encode_fields({{23, 1}, {0xFFFFFF, 3}});
+  const std::string method_alias = encode_fields({{30, 1}, {UINT64_MAX, 8}, {0xFF40, 2}});
+  const std::string close = encode_fields({{8, 1}, {0xFF, 1}});
+  send_to_client(hold + method_alias + close + kFirst.encode_response(2));
+  EXPECT_THAT(context.findings.violations, ElementsAre(Key("foreign_response")));
+}
+
 TEST_F(AuditorTest, CancelAndPendingFreeNoSlot) {
   send_to_server(kFirst.encode_request() + kSecond.encode_request() + kFirst.encode_cancel());
   send_to_client(kFirst.encode_pending());

@@ -140,6 +140,25 @@ class FallingMtuTest : public MtuDiscoveryTest {
   }
 };
 
+class ShortIdleTimeoutTest : public MtuDiscoveryTest, public ::testing::WithParamInterface<std::uint32_t> {};
+
+// The clients share a slow link, so each paces its datagrams further apart than the idle_timeout.
+TEST_P(ShortIdleTimeoutTest, PacedUploadsKeepTheirConnections) {
+  simulation.set_default_link({.latency = 200us});
+  start_nodes({.tuning = {.idle_timeout = 100ms},
+               .hardware = {.ingress_bits_per_second = 5e6, .ingress_queue_bytes = 40'000, .mtu = 9000}});
+  for (int count = 0; count < 30; ++count) {
+    session = add_client({.hardware = {.mtu = 9000}}).open_session(*server);
+    submit_call(kEcho, make_payload(500'000), {.timeout = 60s});
+  }
+  simulation.run_for(300ms);
+  simulation.set_default_link({.latency = 200us, .mtu = GetParam()});
+  for (const TrackedCall& call : calls) EXPECT_NE(wait_for_completion(call).status, Status::kSessionReset);
+}
+
+INSTANTIATE_TEST_SUITE_P(LaterMtu, ShortIdleTimeoutTest, ::testing::Values(576, 9000),
+                         ::testing::PrintToStringParamName());
+
 TEST_F(FallingMtuTest, SearchNoticesTheNewBlackHole) {
   lower_mtu_during_search({});
   simulation.run_for(100ms);

@@ -75,14 +75,16 @@ TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesUnderOverlapp
   std::vector nodes{deployment.gateways[0], deployment.gateways[1], deployment.frontend};
   for (Machine* machine : deployment.list_machines()) nodes.push_back(&machine->get_node());
   set_send_hook(deployment, [&] {
-    if (random() % 120 != 0) return;
+    if (random() % 40 != 0) return;
     const crpc::Duration downtime = 1ms * (random() % 20);
     deployment.crash_node(*nodes[random() % nodes.size()], downtime);
   });
   std::vector<std::pair<TransferRequest, std::shared_ptr<Deployment::Result>>> history;
+  // Short gaps overlap more transfers, and long ones give more crashes.
+  const std::uint64_t max_gap_ms = GetParam() % 2 == 0 ? 5 : 40;
   // The amounts differ, so the transfers are distinct, although many of them share an id.
   for (std::int32_t amount = 400; amount < 460; ++amount) {
-    deployment.simulation.run_for(1ms * (random() % 40));
+    deployment.simulation.run_for(1ms * (random() % max_gap_ms));
     ASSERT_TRUE(deployment.simulation.run_until([&] { return deployment.frontend->is_running(); }));
     TransferRequest transfer = make_transfer(random() % 30, 0, 0, amount);
     transfer.set_source_account(random() % 3);

@@ -53,7 +53,7 @@ struct Machine {
   /// max_deferred_calls.
   std::set<MethodId> deferring_methods{};
   std::size_t unforeseen_deferral_count = 0;
-  /// Of the large responses that its handlers have produced since it last held no memory.
+  /// By how much its large responses may exceed max_server_memory_bytes.
   std::size_t large_response_bytes = 0;
   /// For how long the next handler blocks its thread.
   Duration handler_stall{};

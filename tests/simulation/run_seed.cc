@@ -8,6 +8,21 @@
 namespace crpc::simulation {
 namespace {
 
+/// Only new responses may take the memory beyond its limit, so the allowance falls with the excess.
+void lower_memory_allowance(Machine& machine) {
+  std::size_t max_memory_bytes = 0;
+  for (std::size_t index = 0; index < machine.options.thread_count; ++index) {
+    const Statistics& statistics = machine.node->get_endpoint(index).get_statistics();
+    // The gauge may not include the response of a deferred call yet.
+    if (statistics.deferred_calls > 0) return;
+    max_memory_bytes = std::max<std::size_t>(max_memory_bytes, statistics.server_memory_bytes);
+  }
+  // Small calls keep a sixteenth of the limit.
+  const std::size_t limit_bytes = machine.options.limits.max_server_memory_bytes;
+  const std::size_t excess_bytes = std::max(max_memory_bytes + limit_bytes / 16, limit_bytes) - limit_bytes;
+  machine.large_response_bytes = std::min(machine.large_response_bytes, excess_bytes);
+}
+
 void check_limits(Cluster& cluster, CallHistory& history, const Process& process) {
   const Statistics& statistics = process.endpoint->get_statistics();
   const Limits& limits = process.machine->options.limits;
@@ -16,12 +31,8 @@ void check_limits(Cluster& cluster, CallHistory& history, const Process& process
                     value, limit);
   };
 
-  // Only responses that already exist may exceed the limit.
   Machine& machine = *process.machine;
-  std::uint64_t total_memory_bytes = 0;
-  for (std::size_t index = 0; index < machine.options.thread_count; ++index)
-    total_memory_bytes += machine.node->get_endpoint(index).get_statistics().server_memory_bytes;
-  if (total_memory_bytes == 0) machine.large_response_bytes = 0;
+  lower_memory_allowance(machine);
   check_gauge("server_memory_bytes", statistics.server_memory_bytes,
               limits.max_server_memory_bytes + machine.large_response_bytes);
   check_gauge("deferred_calls", statistics.deferred_calls,

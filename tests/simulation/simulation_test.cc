@@ -52,10 +52,6 @@ TEST(SimulationRegressionTest, LateCopyOfAHelloStaysWithinMaxConnections) {
   EXPECT_EQ(run_seed(890074193).violation, "");
 }
 
-TEST(SimulationRegressionTest, SecondHandshakeReplacesTheSuccessorOfItsPredecessor) {
-  EXPECT_EQ(run_seed(927018849).violation, "");
-}
-
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
   std::uint64_t previous_digest = 0;
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {

@@ -19,6 +19,7 @@ enum FrameType : std::uint64_t {
   kClose,
   kMtuProbe,
   kPathResponse,
+  kMethod,
   kKeyOffer = 15,
   kAnswers = 16,
   kOutcomes,
@@ -27,17 +28,20 @@ enum FrameType : std::uint64_t {
   kMoreOutcomes,
   kMtuReply,
   kPathChallenge,
-  kKeyChoice = 31,
+  kHold,
+  kMethodAlias = 30,
+  kKeyChoice,
 };
 
 enum AnswerKind : std::uint64_t { kResponse, kFailure, kRefusal, kPending, kReceiving };
 
 /// The sizes of the frames that the auditor skips, without the type.
 using FrameSizes = std::map<std::uint64_t, std::size_t>;
-const FrameSizes kSkippedClientFrames{
-    {kPoll, 5}, {kPing, 1}, {kClose, 1}, {kMtuProbe, 3}, {kPathResponse, 8}};
-const FrameSizes kSkippedServerFrames{
-    {kTiming, 14}, {kMoreOutcomes, 1}, {kMtuReply, 3}, {kPathChallenge, 8}, {kKeyChoice, 25}};
+const FrameSizes kSkippedClientFrames{{kPoll, 5},     {kPing, 1},         {kClose, 1},
+                                      {kMtuProbe, 3}, {kPathResponse, 8}, {kMethod, 8}};
+const FrameSizes kSkippedServerFrames{{kTiming, 14},       {kMoreOutcomes, 1}, {kMtuReply, 3},
+                                      {kPathChallenge, 8}, {kHold, 3},         {kClose, 1},
+                                      {kMethodAlias, 10},  {kKeyChoice, 25}};
 
 /// What one credit covers at the largest datagram size that the relay accepts.
 constexpr std::size_t kFragmentBytes = 1398;
