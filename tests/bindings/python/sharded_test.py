@@ -129,6 +129,7 @@ def test_opening_without_a_live_seed_times_out_or_is_interrupted() -> None:
     with crpc.Client(crpc.Credentials.make_insecure()) as client:
         with pytest.raises(crpc.Error, match=f"no seed has stated the shards of service counter.*{seeds[1]}"):
             client.open_sharded_session(seeds, "counter", open_timeout=0.2)
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits SIG_IGN.
         start_time = time.monotonic()
         with pytest.raises(KeyboardInterrupt):
             threading.Timer(0.05, signal.raise_signal, [signal.SIGINT]).start()
