@@ -46,19 +46,38 @@ TEST_F(KnownIssueClientMemoryShare, ClientWithSeveralConnectionsHoldsHalfOfTheLi
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(held_bytes, 40 * kMiB), "held_bytes");
 }
 
-TEST_F(MemoryOverload, DeferredResponsesOfPausedClientLeaveRoomForOthers) {
-  const auto register_method = [](Endpoint& endpoint) {
-    endpoint.register_method(kSizedMethod,
-                             [&endpoint](ServerCall call) { respond_after(endpoint, 1ms, std::move(call)); },
-                             {.max_response_bytes = kMiB});
-  };
-  server = &simulation.add_server(register_method, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
-  add_client({4, kMiB, {}}, {.slot_count = 100}).start_closed_loop(100);
-  ASSERT_TRUE(simulation.run_until([&] { return get_server_statistics().calls_refused > 0; }));
-  last_client->pause();
-  add_client({4, kMiB, {}}).start_closed_loop(1);
+class DeferredResponsesOfPausedClient : public MemoryOverload {
+ protected:
+  /// Pauses a client with 100 calls for 1 MiB each, and starts another client.
+  void pause_first_client(const MethodOptions& options) {
+    const auto register_method = [options](Endpoint& endpoint) {
+      endpoint.register_method(
+          kSizedMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 1ms, std::move(call)); },
+          options);
+    };
+    server = &simulation.add_server(register_method, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
+    add_client({4, kMiB, {}}, {.slot_count = 100}).start_closed_loop(100);
+    ASSERT_TRUE(simulation.run_until([&] {
+      return get_server_statistics().deferred_calls == 100 || get_server_statistics().calls_refused > 0;
+    }));
+    last_client->pause();
+    add_client({4, kMiB, {}}).start_closed_loop(1);
+  }
+};
+
+TEST_F(DeferredResponsesOfPausedClient, LeaveRoomForOthersIfTheirSizeIsDeclared) {
+  pause_first_client({.max_response_bytes = kMiB});
   EXPECT_GT(measure_goodput(0s, 50ms), 500);
   EXPECT_EQ(count_failures(), 0);
+}
+
+using KnownIssueDeferredResponsesOfPausedClient = DeferredResponsesOfPausedClient;
+
+TEST_F(KnownIssueDeferredResponsesOfPausedClient, UndeclaredResponsesLeaveRoomForOthers) {
+  pause_first_client({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_goodput(0s, 50ms), 500), "goodput");
+  // The responses expire with the timeout of their calls.
+  EXPECT_GT(measure_goodput(1500ms, 50ms), 500);
 }
 
 /// A client issues calls for responses of 1 MiB, and is cut off for longer than their timeout.
