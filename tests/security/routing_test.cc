@@ -1,4 +1,4 @@
-#include "core/simulation_fixture.h"
+#include "core/frame_client.h"
 
 namespace crpc::test {
 namespace {
@@ -89,6 +89,24 @@ TEST_F(RoutingTest, NoticeOfAnotherServerFailsNoCall) {
   other_server.get_endpoint().start_drain();
   misroute_datagrams(Original::kForwarded);
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+// A server signs its answer to a HELLO that only lists one of its key ids, and any sender can write that.
+TEST_F(RoutingTest, IncarnationOfAnotherServerEndsNoAnsweringConnection) {
+  start_nodes();
+  const TrackedCall& call = start_deferred_call();
+  auto hello = parse_control<detail::Hello>(find_last_datagram(DatagramType::kHello));
+  hello.header.key_id = get_key_id(other_key);
+  hello.purpose = detail::HelloPurpose::kAskIncarnation;
+  hello.dialled_ip = other_server.get_address().ip;
+  hello.dialled_port = other_server.get_address().port;
+  deliver_datagram({client->get_address(), other_server.get_address(),
+                    seal_control(hello, other_key, {.key_ids = {get_key_id(key)}})});
+  simulation.run_for(1ms);
+  ASSERT_EQ(parse_control<detail::Notice>(find_last_datagram(DatagramType::kNotice)).reason,
+            detail::NoticeReason::kIncarnation);
+  deferred_calls.back().respond(as_bytes("b"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("b"));
 }
 
 TEST_F(RoutingTest, EveryServerThreadIsReachableThroughDestinationNat) {

@@ -180,7 +180,8 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     start_retirement();
   } else if ((notice.reason == NoticeReason::kIncarnation ||
               notice.reason == NoticeReason::kVersionMismatch) &&
-             notice.incarnation != link_->incarnation) {
+             notice.incarnation != link_->incarnation && liveness_.is_silent()) {
+    // Anyone who has seen the nonce can make another server of the cluster sign such a notice.
     abort_connection(kServerRestarted, now);
   }
 }
