@@ -99,3 +99,6 @@ peak memory was 33 MB above the others'.
 
 Two of 25,000 seeds of the whole-stack simulator let a member stop 4 to 27 ms after another had crashed, and the shard then needed a recovery. The crashed one still counted as
 current, because it had answered within an election timeout. The permission now also waits until each member has answered a heartbeat that left after the request.
+
+A model tester then found that a member whose `fdatasync` hangs looks current too, until it lags by many megabytes. Each member must therefore also have stored what was
+committed at the request, and a primary hands over after 40 election timeouts without progress of its disk.

@@ -98,6 +98,18 @@ TEST_F(MembershipTest, NoMemberLeavesRightAfterAnotherHasCrashed) {
   wait_until([&] { return get_consensus(kC).can_leave(); });
 }
 
+TEST_F(MembershipTest, NoMemberLeavesWhileTheDiskOfAnotherHangs) {
+  options.has_disks = true;
+  for (const std::size_t hung_index : {kA, kB}) {
+    start_shard();
+    shard->get_disk(hung_index).set_options({.min_delay = seconds(60), .max_delay = seconds(60)});
+    run_load(milliseconds(20));
+    get_consensus(kC).request_leave();
+    run_load(seconds(1), milliseconds(2));
+    EXPECT_FALSE(get_consensus(kC).can_leave()) << hung_index;
+  }
+}
+
 TEST_F(MembershipTest, ProcessesThatStopDuringTheCreationDoNotStrandTheShard) {
   shard.emplace(1, options);
   shard->get_store().set_faults({.min_delay = milliseconds(20), .max_delay = milliseconds(30)});

@@ -119,6 +119,14 @@ TEST_F(TakeoverTest, PrimaryWhoseDiskHangsHandsOver) {
   EXPECT_NE(shard->find_primary(), kA);
 }
 
+TEST_F(TakeoverTest, PrimaryWhoseDiskHangsHandsOverAtALowRateToo) {
+  options.has_disks = true;
+  start_shard();
+  shard->get_disk(kA).set_options({.min_delay = seconds(60), .max_delay = seconds(60)});
+  EXPECT_LT(run_load(seconds(3), milliseconds(2)), milliseconds(10));
+  EXPECT_NE(shard->find_primary(), kA);
+}
+
 TEST_F(TakeoverTest, StoreOutageStopsOnlyTakeovers) {
   start_shard();
   shard->get_store().set_available(false);

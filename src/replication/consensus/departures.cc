@@ -76,7 +76,10 @@ bool Departures::detect_slowness() {
     probe_index_ = log.get_last_index();
     probe_time_ = process_.now;
   }
-  return process_.now - prompt_time_ > kMaxSlowTimeouts * timeout ||
+  const LogIndex previous_index = std::exchange(durable_index_, log.get_durable_index());
+  if (durable_index_ != previous_index || durable_index_ >= log.get_commit_index())
+    disk_progress_time_ = process_.now;
+  return process_.now - std::min(prompt_time_, disk_progress_time_) > kMaxSlowTimeouts * timeout ||
          log.get_offset(log.get_commit_index()) >
              log.get_offset(log.get_durable_index()) + process_.options.max_log_bytes / 2;
 }
@@ -94,12 +97,19 @@ void Departures::choose_leaver() {
       return other.id == candidate.id || membership_.is_member_current(other);
     });
     if (!can_spare) continue;
-    // A member that has just crashed still looks current, so each must answer one more heartbeat.
+    // A member that has just crashed, or whose disk hangs, still looks current. So each must answer one more
+    // heartbeat, and store what is committed now.
     next_leaver_id_ = candidate.id;
-    if (previous_id != candidate.id) confirmation_round_ = process_.round;
+    if (previous_id != candidate.id) {
+      confirmation_round_ = process_.round;
+      confirmation_index_ = process_.log.get_commit_index();
+    }
     const bool is_confirmed = std::ranges::all_of(members, [&](const Member& other) {
       const PeerReplicator* other_peer = peers_.find_by_id(other.id);
-      return other_peer == nullptr || other_peer->get_report().round >= confirmation_round_;
+      if (other_peer == nullptr) return process_.log.get_durable_index() >= confirmation_index_;
+      const BackupReport& report = other_peer->get_report();
+      return other_peer == peer ||
+             (report.round >= confirmation_round_ && report.match_index >= confirmation_index_);
     });
     if (is_confirmed) leaver_id_ = candidate.id;
     return;

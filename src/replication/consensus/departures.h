@@ -11,7 +11,11 @@ namespace crpc::replication::detail::agreement {
 class Departures {
  public:
   Departures(ProcessState& process, const PeerTable& peers, const Membership& membership)
-      : process_(process), peers_(peers), membership_(membership), prompt_time_(process.now) {}
+      : process_(process),
+        peers_(peers),
+        membership_(membership),
+        prompt_time_(process.now),
+        disk_progress_time_(process.now) {}
 
   /// Zero if there is none.
   MemberId get_successor_id() const { return successor_id_; }
@@ -35,14 +39,18 @@ class Departures {
   RunTime handover_deadline_{};
   /// The one member that may stop. It counts as gone until it is replaced.
   MemberId leaver_id_ = 0;
-  /// It becomes that one when the members have answered `confirmation_round_`.
+  /// It becomes that one when the members have answered that round and stored that index.
   MemberId next_leaver_id_ = 0;
   std::uint64_t confirmation_round_ = 0;
+  LogIndex confirmation_index_ = 0;
   /// The entry whose way to a majority is being timed.
   LogIndex probe_index_ = 0;
   RunTime probe_time_{};
   /// When one last took less than an election timeout.
   RunTime prompt_time_;
+  /// When the disk last stored an entry or lacked no committed one, and its last entry.
+  RunTime disk_progress_time_;
+  LogIndex durable_index_ = 0;
 };
 
 }  // namespace crpc::replication::detail::agreement
