@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -209,6 +210,15 @@ TEST_F(HandshakeStormTest, ConnectedClientIsServedWhileThousandsConnect) {
   }
   EXPECT_EQ(success_count, kConnectionCount);
   EXPECT_EQ(count_key_exchanges(), kConnectionCount + 1);
+}
+
+using KnownIssueHandshakeStormTest = HandshakeStormTest;
+
+TEST_F(KnownIssueHandshakeStormTest, FirstBurstOfHellosDelaysNoConnectedClient) {
+  for (std::size_t index = 0; index < kConnectionCount; ++index) submit_storm_call(index, 3s);
+  simulation.run_for(20ms);
+  const CallResult result = run_call(kEcho, "a", {.timeout = 10ms});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "timeout");
 }
 
 TEST_F(HandshakeStormTest, ClientsThatAbandonTheirHandshakesAllConnect) {

@@ -1,0 +1,103 @@
+# The handshake of protocol 3
+
+## Problem
+
+Protocol 2 derived a connection's keys from the cluster key and two public nonces. That had three consequences.
+
+- A leaked key decrypted all recorded traffic.
+- A key change had to replace the connection. Successors, predecessors, their shared entries of `max_connections`, a grace period and its notices
+  followed from that, and so did six open bugs. Each fix had added a case.
+- A HELLO named one key, so a client with several searched for the server's, and checked its result again on each connection. That caused three more.
+
+All eight feature bits were taken, too.
+
+## Key exchange
+
+The exchange is `Noise_NNpsk0_25519_AESGCM_SHA256` from OpenSSL's X25519, HMAC and AES-GCM. It reproduces the Cacophony test vector: both messages,
+the handshake hash and the first transport message of each side. The data path keeps AES-128-GCM and its nonces, with half of each Noise key.
+
+| Question | Options | Choice |
+|---|---|---|
+| Several keys in one HELLO | One Noise message per key with a shared ephemeral key, as TLS 1.3 does for its binders; one ephemeral key each; one message and a list of ids | The list. Noise forbids reusing an ephemeral key, and eight of them take 416 bytes and 0.5 ms. The cost is one round trip for the first connection under a later key. The server accepts only the first listed key that it has, so a forged request for another cannot change the identity. |
+| Where the parameters go | In the Noise payloads; in the clear under the existing control tag | In the clear. A retransmitted HELLO is then rejected or matched with one HMAC, a retry token needs no new ephemeral key, and route probes have the same format. A holder of the cluster key could modify either form, because NN has no static keys. |
+| Other versions | A new layout; the old prefix | The first 56 bytes of HELLO, NOTICE, RESET, the key id and the control tag stay. With the binaries of the last release, each direction reports `incompatible_peer` in one round trip. The data types first contained the version. A server that replaced one of the other version would then have ignored its connections, so they stay too. |
+| Audits of encrypted traffic | A relay that terminates Noise on both sides; a key log | `CRPC_KEY_LOG_FILE`, as `SSLKEYLOGFILE` in TLS. A terminating relay would have had to sign RESETs and key proofs again, and so would no longer have tested the real ones. |
+
+A secret that a connection exports for resolutions was added first, and deleted unused: sharded sessions draw their own.
+
+## Key changes
+
+Each side proves a key with an HMAC over the connection's traffic keys and its role. Three decisions removed the remaining timers.
+
+- **The server stores the whole offer,** also the proofs of keys that it lacks. When its own keys change it chooses again without a datagram. The alternative, asking each
+  client after a drop, is what had needed the grace period, and had not reached more than 16,000 connections within it.
+- **Calls follow an offer at once.** Waiting for the answer was simpler, but delays every call by a round trip. Putting the offer into each packet does not fit beside a full fragment.
+  One parity bit lets the server drop what overtakes an offer, which ordinary loss recovery repairs. Two overlapping changes would confuse one bit, so calls wait in that case.
+- **Idle connections offer within 250 ms,** spread evenly. Offering only with the next call would have left `crpc_key_connections` of the old key above zero for a minute.
+
+Predecessors had also let a client replace a connection on a stuck thread at `max_connections`. Without them, that client would have given up its only entry and been refused.
+The answer to a route probe now states that the server is full, and the client then keeps its connection. That also closed the bug in which another client took the entry.
+
+What is lost: a call in flight is refused if its server drops the only key that the client has offered, where it had 500 ms. A connection that its client gave up holds its entry until `idle_timeout`.
+
+## Bounding the work
+
+On an idle AMD EPYC with OpenSSL 3.0.19, `crypto_benchmark` measured 229 to 286 us for both sides of a key exchange together. Protocol 2 derived a side's keys in 0.5 us.
+X25519 takes about 70% of that time.
+
+**Replays.** A repeated HELLO gets the stored WELCOME. Beyond 256 unconfirmed connections a HELLO needs a retry token. The token is the incarnation plus the time, and no secret:
+the control tag covers it, so only a key holder can use one. A replay thus evicts no connection, which it could in protocol 2.
+
+**Storms.** The simulation charged 4 us per datagram and 150 us per key exchange. One client was connected and called every millisecond.
+
+| Server | 3,000 connect: done after | The connected client's worst call | 20,000 connect: done after | Worst call |
+|---|---|---|---|---|
+| A queue of 64, newest first; one exchange in every poll | 0.7 s | 514 ms | 4.4 s | 3,883 ms |
+| The same, and waiting datagrams get two thirds of the time | 1.0 s | 84 ms; 3.6 ms after 0.2 s | 5.2 s | 574 ms; 3.2 ms after 0.8 s |
+
+The first version queued up to 16,384 HELLOs in order. On real sockets and a loaded machine, its connected client had a median of 281 ms and lost 28% of its calls during 20,000 reconnections.
+It would also have served only clients that had given up. The wrong guess was that one exchange per poll is a small share: a poll reads few datagrams, so exchanges took 87% of the
+thread while the socket overflowed. With 3,000 clients that abandon each attempt after 5 ms, all were connected after 1.4 s with the first row, and after 0.6 s with the second.
+The first burst of HELLOs and their retransmissions still fills the socket, as it did in protocol 2.
+
+A request for a retry is an answer whose delay shows the server's queue. Before the client recorded it as such, 600 clients kept a slow server saturated
+(`RetryStorm.EndsAfterFirstStart`: 4,591 slow calls against a limit of 96).
+
+**On real sockets** the result is worse than in the simulation. Two `crpc-ledger load --threads 4 --endpoints 10000 --share-sockets --wave-calls 1` processes each made one call on every connection
+after the server's `idle_timeout` of 2 s had expired them, so each call needed a probe, a RESET and a handshake. A third process made 10,000 calls/s meanwhile. The figures are the
+ranges of three alternating runs on an idle machine with 32 cores, against 5dc1139.
+
+| Server threads | Version | Last of the 20,000 calls | Median | The connected client's worst call | Failed calls |
+|---|---|---|---|---|---|
+| 1 | 5dc1139 | 1.0 to 1.3 s | 0.5 to 0.8 s | 0.8 to 1.3 s | none |
+| 1 | Protocol 3 | 6.8 to 7.4 s | 3.2 to 3.9 s | 1.3 to 1.5 s, or failed | in one run, 1,273 of the connected client as `queue_full`, and one of the 20,000 as `session_reset` |
+| 4 | 5dc1139 | 0.25 to 0.31 s | 0.2 s | 8 to 147 ms | none |
+| 4 | Protocol 3 | 2.6 to 3.2 s | 1.3 to 1.9 s | 1.3 s, or failed | in one run, 3,523 of the connected client as `queue_full` |
+
+The longer total is the price of X25519. The connected client's stall with four threads is an open bug, and was not traced on real sockets. In the simulation, the first HELLOs and
+their retransmissions fill the socket. Untried: spreading the first HELLO after a RESET, and counting the time of key exchanges per thread instead of per socket.
+
+In the same runs, one client with 1,024 calls of 32 bytes in flight made 5.80 to 5.95M calls/s, against 5.45 to 6.30M. With one call in flight the median was 11.6 to 12.7 us, against 11.6 to 13.2 us.
+
+## The size of a HELLO
+
+No answer may exceed its HELLO. Padding every HELLO to 256 bytes was simplest, and failed twice: it did not cross an IPv6 route with an MTU of 300, and after 300 simultaneous
+handshakes through a 64 KB queue the senders kept dropping packets.
+
+| HELLO | Drops per call, 1 to 2 s later |
+|---|---|
+| 97 B, protocol 2 | 0 |
+| 130 B | 0.5 to 0.9% |
+| 162 B, protocol 2 with a name of 64 bytes | 1.3 to 1.9% |
+| 194 B, the same name in protocol 3 | 2.0 to 2.7% |
+| 194 B, and the handshake's round trip counts for the base round-trip time | 0 |
+
+Every sender took its first sample behind the others' HELLOs, as in [an earlier bug](bug-simultaneous-handshakes.md). The early senders' own HELLO had met an empty queue, so it is now a sample too.
+Counting unconfirmed connections as clients, to shrink the initial windows, changed nothing. A HELLO is padded only for the name that it expects, so a session without a name needs
+one more round trip to a named server, as before.
+
+## Splitting ClientConnection
+
+The class had 1,368 lines in four files, and 13 booleans beside its state. Some went with succession. Two became states, one is derived, and most of the rest moved with their job to
+`Liveness`, `ConnectionLink`, `ConnectionRoute`, `SlotPreemption` and the rules for parallel connections. `Liveness` has every timeout for a silent server.
+The simulator produced the same digest of all datagrams and their times before and after the split, on 3,000 seeds.
