@@ -49,6 +49,14 @@ Together the last two changes made no measurable difference to the gap, as expec
 That build could not carry 5M calls/s in this layout, and lost 16 to 47% of the calls. At 2.4M calls/s the generator's threads were 81 to 93% busy, the backlog of the gap often took seconds to drain, and up to 4.5% of
 the calls failed. With a third of the endpoints and spare processor time, the backlog left at 2.3 to 3.5M calls/s against a load of 1.2M, and no call failed.
 
+## Handshakes in the gap
+
+With X25519 a handover at 600 endpoints took 27 to 63 ms instead of 8 to 16. Counting in the simulation showed three to five handshakes per client: two with the backups, one with the new primary, and up
+to two with the old one, to reconnect and to resolve. A client now connects to the backups 0.4 to 0.8 s after its start. After a refusal or a lost connection it gives them one tick before it returns to the old primary. That leaves one handshake. At 2M calls/s, in three alternating runs, the gap of a handover fell from 19-37 to 17-20 ms, and that of a kill went from 77-79 to 73-81 ms. The two changes were not timed apart.
+
+**A wrong guess:** the benchmark pins 36 replica threads to 16 CPUs, so a backup's log thread can share a CPU with a busy thread of the primary. Leaving them to the scheduler was worse. At 3M calls/s, in three
+runs, a kill gave a gap of 91 to 100 ms instead of 76 to 87, and 0.04 to 4.7% of the calls failed instead of 0.07 to 0.7%.
+
 ## Repeating refusals for overload
 
 A takeover ends in a burst, so a refusal for overload should not fail a call that has most of its timeout left. The delay doubles the call's age, and stops at a quarter of the timeout. The fear was a retry storm.
@@ -70,4 +78,6 @@ The differences are within the noise. The clients' own queues shed most of the e
   and was later paced by that rate. A flow is now idle while its connection admits no call. In 45 outages with 40 clients and 3% loss, the last backlog then took over 80 ms in none instead of 13.
   **That is not the whole cause:** in another schedule one client still waited for 296 ms, with a window of one datagram and nothing in flight. A sparse flow that has lost packets counts as cwnd-limited even when it is idle, which is the suspect.
 - **A shard that needed an operator after graceful stops during its creation,** in four of 12,500 seeds. A process could leave after it had agreed to become a first member.
+- **A member that stopped gracefully just after another had crashed,** in two of 25,000 seeds. Its permit rested on acknowledgements from before the crash.
+- **Not traced, once each:** a client that completed no handshake for 1.4 s after a pause, and a new backup that received only a few entries per 10 ms after a period of loss.
 - **A wrong expectation:** a shard with one erased disk does not survive a crash of the other two processes, although their disks are intact. A cold start needs all three directories, so the schedule now counts that as a second fault.
