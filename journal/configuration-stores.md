@@ -20,8 +20,15 @@ The obvious write locks, reads, writes, syncs, renames, syncs and unlocks. But a
 of its shard, and the syncs make that window a millisecond long. So the new file is written and synced first, the lock covers only a read and a rename, and
 readers take no lock. A reader can then see a rename that is not durable, so whoever reports a new record syncs the directory first.
 
-The window is smaller, not gone: a pause inside it fails writes after 1 s, with an error that names the lock. One hard link per revision would need no lock,
-but needs a directory scan per read and the removal of old revisions. It was not built.
+That made the window smaller, but a pause inside it still failed all writes until the process resumed.
+
+| Remedy | Verdict |
+|---|---|
+| Ignore the lock after a timeout | Unsafe by itself: the holder resumes, and its rename overwrites a newer record. |
+| One hard link per revision | Needs no lock, but a directory scan per read and the removal of old revisions. Not built. |
+| **Remove the other writers' temporary files before comparing, and ignore the lock after 10 ms** | Chosen. The paused writer's rename fails, because its source is gone. It costs a directory scan per write, and also removes the files of crashed writers. |
+
+The lock now only keeps writers from aborting each other. A writer whose own file is gone removes no other, or the waiters for the lock would abort each other in turn.
 
 ## etcd
 

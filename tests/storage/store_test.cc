@@ -32,14 +32,35 @@ TEST_F(DirectoryStoreTest, ConcurrentSwapsHaveOneWinner) {
               ::testing::ElementsAre("shard-00000", "shard-00000.lock"));
 }
 
-TEST_F(DirectoryStoreTest, HeldLockFailsWritesButNotReads) {
+// The test acts as a writer that is paused between its comparison and its rename.
+TEST_F(DirectoryStoreTest, PausedLockHolderNeitherBlocksNorOverwritesASwap) {
   const ShardRecord record = create_cluster(*store, "bank", make_shard_addresses(1))[0];
-  auto lock = replication::detail::open_directory(directory.get_path("store/bank"))
-                  ->try_lock_file("shard-00000.lock");
-  EXPECT_THAT(raise_epoch(*store, "bank", record).error, HasSubstr("has held the lock"));
+  const auto files = replication::detail::open_directory(directory.get_path("store/bank"));
+  write_whole_file(record_path + ".0123456789abcdef", read_whole_file(record_path));
+  const auto lock = files->try_lock_file("shard-00000.lock");
+  ASSERT_NE(lock, nullptr);
   EXPECT_EQ(list_shards(*store, "bank").at(0), record);
-  lock.reset();
+  EXPECT_EQ(raise_epoch(*store, "bank", record).error, "");
+  EXPECT_THAT([&] { files->rename_file("shard-00000.0123456789abcdef", "shard-00000"); },
+              throws_error("rename"));
+  EXPECT_EQ(list_shards(*store, "bank").at(0).epoch, 1U);
+}
+
+TEST_F(DirectoryStoreTest, ConcurrentSwapsHaveOneWinnerWhileTheLockHolderIsPaused) {
+  create_cluster(*store, "bank", make_shard_addresses(1));
+  const auto files = replication::detail::open_directory(directory.get_path("store/bank"));
+  const auto lock = files->try_lock_file("shard-00000.lock");
+  ASSERT_NE(lock, nullptr);
+  check_one_winner_per_revision([this] { return open_client(); }, "bank", 100);
+  EXPECT_THAT(files->list_files(), ::testing::ElementsAre("shard-00000", "shard-00000.lock"));
+}
+
+TEST_F(DirectoryStoreTest, SwapKeepsABackupCopyAndTheTemporaryFilesOfOtherShards) {
+  const ShardRecord record = create_cluster(*store, "bank", make_shard_addresses(2))[0];
+  const std::array paths{record_path + ".bak", directory.get_path("store/bank/shard-00001.0123456789abcdef")};
+  for (const std::string& path : paths) write_whole_file(path, "contents");
   EXPECT_EQ(raise_epoch(*store, "bank", record).records.at(0).epoch, 1U);
+  for (const std::string& path : paths) EXPECT_TRUE(std::filesystem::exists(path)) << path;
 }
 
 TEST_F(DirectoryStoreTest, DamagedRecordIsAnErrorAndIsNotOverwritten) {

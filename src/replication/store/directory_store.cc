@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <map>
 
@@ -19,16 +20,15 @@ class DirectoryStore final : public RequestStore {
   explicit DirectoryStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
  private:
-  static constexpr std::chrono::milliseconds kLockTimeout{1000};
+  static constexpr std::chrono::milliseconds kLockTimeout{10};
+  static constexpr int kMaxWriteAttempts = 50;
   static constexpr std::size_t kMaxRecordBytes = 4096;
 
   void submit_request(StoreRequest request, ReplyCallback callback) override {
-    // All requests of a backlog give up together, instead of one lock timeout after another.
-    const TimePoint deadline = std::chrono::steady_clock::now() + kLockTimeout;
-    thread_.post_task([this, deadline, request = std::move(request), callback = std::move(callback)] {
+    thread_.post_task([this, request = std::move(request), callback = std::move(callback)] {
       StoreReply reply;
       try {
-        reply.records = execute_request(request, deadline);
+        reply.records = execute_request(request);
       } catch (const std::exception& error) {
         reply.error = error.what();
       }
@@ -36,12 +36,12 @@ class DirectoryStore final : public RequestStore {
     });
   }
 
-  std::vector<ShardRecord> execute_request(const StoreRequest& request, TimePoint deadline) {
+  std::vector<ShardRecord> execute_request(const StoreRequest& request) {
     const std::string path = directory_ / escape_service_name(request.service);
     const bool is_creation = request.replacement && !request.expected;
     const std::shared_ptr<FileSystem> files = is_creation ? create_directory(path) : open_directory(path);
     if (!files) return {};
-    if (request.replacement) write_record(*files, request, deadline);
+    if (request.replacement) write_record(*files, request);
 
     std::vector<ShardRecord> records;
     for (const std::string& name :
@@ -65,35 +65,62 @@ class DirectoryStore final : public RequestStore {
     return decode_record(read_small_file(*file, kMaxRecordBytes, path), path);
   }
 
-  /// A process that is paused while it holds the lock stops takeovers. So the lock covers no sync, and
-  /// readers do not take it.
-  static void write_record(FileSystem& files, const StoreRequest& request, TimePoint deadline) {
+  static void write_record(FileSystem& files, const StoreRequest& request) {
     const std::string name = format_record_name(request.replacement->shard_index);
-    if (load_record(files, name) != request.expected) return;
-    const std::string temporary_name = fmt::format(
-        "{}.{:016x}", name, crpc::detail::draw_random<std::uint64_t>(crpc::detail::fill_from_system_entropy));
-    try {
-      write_small_file(files, temporary_name, as_bytes(encode_record(*request.replacement)));
-      const std::shared_ptr<void> lock = acquire_lock(files, name + ".lock", deadline);
-      if (load_record(files, name) == request.expected) {
-        files.rename_file(temporary_name, name);
-        return;
+    for (int attempt = 0; load_record(files, name) == request.expected; ++attempt) {
+      if (attempt == kMaxWriteAttempts) {
+        throw Error(fmt::format("other processes aborted {} consecutive attempts to write {}",
+                                kMaxWriteAttempts, files.get_path(name)));
       }
-    } catch (const Error&) {
-      std::error_code ignored_error;
-      std::filesystem::remove(files.get_path(temporary_name), ignored_error);
-      throw;
+      const std::string temporary_name =
+          fmt::format("{}.{:016x}", name,
+                      crpc::detail::draw_random<std::uint64_t>(crpc::detail::fill_from_system_entropy));
+      try {
+        write_small_file(files, temporary_name, as_bytes(encode_record(*request.replacement)));
+        if (try_replace_record(files, name, temporary_name, request.expected)) return;
+      } catch (const std::exception&) {
+        std::error_code ignored_error;
+        std::filesystem::remove(files.get_path(temporary_name), ignored_error);
+        throw;
+      }
+      std::filesystem::remove(files.get_path(temporary_name));
     }
-    files.remove_file(temporary_name);
   }
 
-  static std::shared_ptr<void> acquire_lock(FileSystem& files, const std::string& name, TimePoint deadline) {
+  /// Renames `temporary_name` to `name` if the record equals `expected`, unless another writer aborts this
+  /// one.
+  ///
+  /// A writer removes all other temporary files of the record before it compares. Of two concurrent writers,
+  /// the one that created its file later either removes the other's, whose rename then fails, or reads its
+  /// result. The lock only keeps writers from aborting each other, so a paused holder is not awaited beyond
+  /// kLockTimeout.
+  static bool try_replace_record(FileSystem& files, const std::string& name,
+                                 const std::string& temporary_name,
+                                 const std::optional<ShardRecord>& expected) {
+    const std::shared_ptr<void> lock = try_acquire_lock(files, name + ".lock");
+    const std::vector<std::string> file_names = files.list_files();
+    if (!std::ranges::binary_search(file_names, temporary_name)) return false;
+    for (const std::string& file_name : file_names) {
+      if (file_name.starts_with(name + '.') && file_name.size() == temporary_name.size() &&
+          file_name != temporary_name)
+        std::filesystem::remove(files.get_path(file_name));
+    }
+    if (load_record(files, name) != expected) return false;
+    try {
+      files.rename_file(temporary_name, name);
+    } catch (const Error&) {
+      if (files.open_file(temporary_name, OpenMode::kRead)) throw;
+      return false;
+    }
+    return true;
+  }
+
+  /// Returns null after kLockTimeout.
+  static std::shared_ptr<void> try_acquire_lock(FileSystem& files, const std::string& name) {
+    const TimePoint deadline = std::chrono::steady_clock::now() + kLockTimeout;
     while (true) {
-      if (std::shared_ptr<void> lock = files.try_lock_file(name)) return lock;
-      if (std::chrono::steady_clock::now() > deadline) {
-        throw Error(fmt::format("another process has held the lock {} for {} ms", files.get_path(name),
-                                kLockTimeout.count()));
-      }
+      std::shared_ptr<void> lock = files.try_lock_file(name);
+      if (lock || std::chrono::steady_clock::now() > deadline) return lock;
       std::this_thread::sleep_for(std::chrono::microseconds(200));
     }
   }
