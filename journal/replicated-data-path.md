@@ -73,3 +73,6 @@ An entry of 10 KB was one transfer. A simulated shard at 3M calls/s and 1% loss,
 
 Transfers treat a delay of up to 1 ms above the lowest as their own queue, and yield. That protects small calls from bulk data, but clients' small calls wait for entries. This was found
 by mistake: the test was meant to measure 1 ms between replicas, and changed the link after the handshake. With 1 ms from the start, transfers held 3M calls/s at a p99 of 2.3 ms.
+
+The core still has this bug, for snapshots and for all other transfers. In virtual time, 10 KB requests at 100 MB/s fall to 31, 12 and 6 MB/s when a round trip of 20 us grows to 220, 520 and 1,020 us.
+They recover after 5.2 to 9.9 s, in five runs each at different ages of the connection: the base RTT is the minimum of the last two periods of 5 s.

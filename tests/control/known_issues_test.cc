@@ -83,5 +83,23 @@ TEST(KnownIssue, ConsecutiveLossesDoNotDelayTheEndOfAWave) {
                           "probe backoff and ack gaps add up");
 }
 
+// The sender takes the additional 200 us for its own queue, until its base RTT expires.
+TEST(KnownIssue, TransfersKeepTheirRateWhenThePathLengthensSlightly) {
+  static constexpr double kMinGoodput = 9000;
+  const auto measure_goodput_on_long_path = [](Duration initial_latency) {
+    Star star(true, 1);
+    star.start_server({.latency = initial_latency});
+    CallStream& stream = star.add_client({10'000, 32});
+    stream.start_bursts(star.last_client->get_endpoint(), 1, 100us);
+    EXPECT_GT(star.measure_goodput(100ms, 100ms), kMinGoodput);
+    star.simulation.set_default_link({.latency = 110us});
+    return star.measure_goodput(500ms, 200ms);
+  };
+  ASSERT_GT(measure_goodput_on_long_path(110us), kMinGoodput);
+  const double goodput = measure_goodput_on_long_path(10us);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, kMinGoodput) << "the base RTT is outdated",
+                          "the base RTT is outdated");
+}
+
 }  // namespace
 }  // namespace crpc::testing
