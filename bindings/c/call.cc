@@ -149,6 +149,10 @@ crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_prio
   });
 }
 
+void crpc_call_options_set_wait_for_ready(crpc_call_options* options, bool wait_for_ready) {
+  options->value.wait_for_ready = wait_for_ready;
+}
+
 void crpc_call_options_set_record_timing(crpc_call_options* options, bool record_timing) {
   options->value.record_timing = record_timing;
 }

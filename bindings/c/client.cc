@@ -83,6 +83,10 @@ void crpc_client_options_set_busy_poll(crpc_client_options* options, bool busy_p
   options->value.tuning.busy_poll = busy_poll;
 }
 
+void crpc_client_options_set_failure_timeout_ns(crpc_client_options* options, int64_t timeout_ns) {
+  options->value.tuning.failure_timeout = crpc::Duration(timeout_ns);
+}
+
 void crpc_client_options_set_dscp(crpc_client_options* options, uint32_t dscp) {
   options->value.tuning.dscp = dscp;
 }

@@ -80,6 +80,14 @@ func TrackResolution() CallOption {
 	}
 }
 
+// WaitForReady makes the call wait for a server that is down, instead of failing at once with StatusUnavailable.
+func WaitForReady() CallOption {
+	return func(settings *callSettings) error {
+		C.crpc_call_options_set_wait_for_ready(settings.native, true)
+		return nil
+	}
+}
+
 // RecordTiming makes the call fill timing before it returns.
 func RecordTiming(timing *Timing) CallOption {
 	return func(settings *callSettings) error {

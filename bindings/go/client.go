@@ -10,6 +10,7 @@ import "C"
 import (
 	"errors"
 	"sync"
+	"time"
 	"unsafe"
 )
 
@@ -58,6 +59,8 @@ type ClientOptions struct {
 	// BusyPoll lowers the latency, and occupies a core for each thread.
 	BusyPoll bool
 	DSCP     uint32
+	// FailureTimeout is the silence after which a server is down.
+	FailureTimeout time.Duration
 	// Faults injects faults, such as "loss=0.01", into received datagrams. It is for tests.
 	Faults string
 }
@@ -85,6 +88,9 @@ func NewClient(credentials Credentials, options ClientOptions) (*Client, error) 
 	}
 	C.crpc_client_options_set_busy_poll(nativeOptions, C.bool(options.BusyPoll))
 	C.crpc_client_options_set_dscp(nativeOptions, C.uint32_t(options.DSCP))
+	if options.FailureTimeout != 0 {
+		C.crpc_client_options_set_failure_timeout_ns(nativeOptions, C.int64_t(options.FailureTimeout))
+	}
 	err := withCString(options.Faults, func(faults *C.char) *C.crpc_error {
 		return C.crpc_client_options_set_faults(nativeOptions, faults)
 	})

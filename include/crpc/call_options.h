@@ -54,6 +54,11 @@ struct CallOptions {
   bool track_resolution = false;
   /// A Metadata object, or ServerCall::get_metadata() in a nested call. Session::call copies it.
   MetadataView metadata{};
+  /// While the server is down (Tuning::failure_timeout), the call waits for it until its deadline. Otherwise
+  /// it fails at once with Status::kUnavailable and Execution::kNotExecuted. Off by default so that a dead
+  /// backend cannot fill the slots of a gateway's callers; turn it on for a call that has nothing better to
+  /// do than wait, such as the first one to a server that is starting (journal/failing-peers.md).
+  bool wait_for_ready = false;
 };
 
 namespace detail {

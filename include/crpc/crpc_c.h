@@ -135,6 +135,7 @@ void crpc_client_options_set_thread_count(crpc_client_options* options, size_t t
 void crpc_client_options_set_max_message_bytes(crpc_client_options* options, size_t max_message_bytes);
 void crpc_client_options_set_busy_poll(crpc_client_options* options, bool busy_poll);
 void crpc_client_options_set_dscp(crpc_client_options* options, uint32_t dscp);
+void crpc_client_options_set_failure_timeout_ns(crpc_client_options* options, int64_t timeout_ns);
 /* Without a callback, warnings and errors go to standard error. */
 void crpc_client_options_set_log_callback(crpc_client_options* options, crpc_log_callback callback,
                                           void* user_data);
@@ -250,6 +251,8 @@ void crpc_call_options_set_deadline_ns(crpc_call_options* options, int64_t deadl
 CRPC_NODISCARD crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_priority priority);
 /* Enables crpc_result_get_stage_ns. */
 void crpc_call_options_set_record_timing(crpc_call_options* options, bool record_timing);
+/* While the server is down, the call waits for it, instead of failing at once as CRPC_STATUS_UNAVAILABLE. */
+void crpc_call_options_set_wait_for_ready(crpc_call_options* options, bool wait_for_ready);
 /* Adds or replaces an entry. `key` has 1 to 255 bytes. The limit for all entries is 1,024 bytes, of which
  * each takes 3 plus its key and value. */
 CRPC_NODISCARD crpc_error* crpc_call_options_set_metadata(crpc_call_options* options, const char* key,

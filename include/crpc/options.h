@@ -67,6 +67,9 @@ struct Tuning {
   Duration give_up_timeout = std::chrono::seconds(30);
   /// The Differentiated Services code point of every datagram that this side sends: 0 to 63.
   std::uint32_t dscp = 0;
+  /// Client: a server that has answered no probe for this long is down until its next packet. Untransmitted
+  /// calls then go to another address, or fail unless they set CallOptions::wait_for_ready.
+  Duration failure_timeout = std::chrono::milliseconds(250);
 };
 
 struct EndpointOptions {

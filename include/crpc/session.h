@@ -34,7 +34,8 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
         timeout_(options.timeout),
         deadline_(options.deadline),
         method_(method),
-        priority_(options.priority) {
+        priority_(options.priority),
+        waits_for_ready_(options.wait_for_ready) {
     if (options.record_timing || options.on_resolution || options.track_resolution ||
         !options.metadata.empty() || stop_token.stop_possible()) [[unlikely]]
       create_extension(options, stop_token);
@@ -75,6 +76,7 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
   TimePoint deadline_;
   MethodId method_;
   Priority priority_;
+  bool waits_for_ready_;
   detail::StreamRole stream_role_ = detail::StreamRole::kNone;
 };
 

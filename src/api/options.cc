@@ -84,6 +84,7 @@ void validate_options(const EndpointOptions& options) {
   check_range("max_batch_delay", tuning.max_batch_delay, 0ms, 50ms);
   // A call may leave at half of the idle timeout, and the probe for its loss may wait 32 ms for pacing.
   check_range("idle_timeout", tuning.idle_timeout, 100ms, 24h);
+  check_range("failure_timeout", tuning.failure_timeout, 10ms, 24h);
   check_range("give_up_timeout", tuning.give_up_timeout, 10ms, 24h);
   check_range("dscp", tuning.dscp, 0, 63);
   validate_options(options.faults);

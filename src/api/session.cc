@@ -83,7 +83,12 @@ void CallAwaitable::submit_extended_call(CallCallback&& callback) {
 bool CallAwaitable::await_suspend(std::coroutine_handle<> coroutine) {
   const auto submit_call = [this](CallCallback&& callback) {
     if (extension_) return submit_extended_call(std::move(callback));
-    backend_->submit_call(make_submission(), {timeout_, deadline_, priority_}, std::move(callback));
+    backend_->submit_call(make_submission(),
+                          {.timeout = timeout_,
+                           .deadline = deadline_,
+                           .priority = priority_,
+                           .wait_for_ready = waits_for_ready_},
+                          std::move(callback));
   };
   const bool is_pending = start_operation(coroutine, Repetition::kForbidden, submit_call, request_);
   // A coroutine that repeats a refused call must let the event loop run, or the refusals never end.

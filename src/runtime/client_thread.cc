@@ -69,6 +69,7 @@ struct ClientThread::CallRecord {
   std::uint16_t inline_request_bytes;
   Priority priority;
   bool record_timing;
+  bool wait_for_ready;
   bool has_extension;
 };
 
@@ -230,6 +231,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
                                       static_cast<std::uint16_t>(inline_request.size()),
                                       options.priority,
                                       options.record_timing,
+                                      options.wait_for_ready,
                                       has_extension};
   if (has_extension) {
     if (!extension.request.empty()) buffered_request_bytes_ += extension.request.size();
@@ -531,6 +533,7 @@ void ClientThread::forward_call(CallRecord& record) {
     return std::destroy_at(&record);
   auto* suffix = reinterpret_cast<std::byte*>(&record + 1);
   CallOptions options{Duration::max(), record.deadline, record.priority, record.record_timing};
+  options.wait_for_ready = record.wait_for_ready;
   Buffer storage;
   if (record.has_extension) {
     CallExtension extension = take_extension(record);

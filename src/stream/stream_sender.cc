@@ -184,8 +184,10 @@ CallAwaitable StreamSender::start_call(const StreamChunk& chunk, Duration timeou
                                        const std::stop_token& stop_token) const {
   const Metadata metadata = add_stream_header(metadata_, {chunk.kind, stream_id_, chunk.position});
   const bool has_messages = chunk.kind == StreamCallKind::kMessage || chunk.kind == StreamCallKind::kBatch;
-  const CallOptions options{
-      .timeout = timeout, .priority = has_messages ? priority_ : Priority::kHigh, .metadata = metadata};
+  const CallOptions options{.timeout = timeout,
+                            .priority = has_messages ? priority_ : Priority::kHigh,
+                            .metadata = metadata,
+                            .wait_for_ready = true};
   return session_.call(method_, chunk.bytes, options, stop_token);
 }
 

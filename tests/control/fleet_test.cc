@@ -11,7 +11,8 @@ class FleetOutage : public ControlTest {
     Node& client = simulation.add_client();
     while (servers_.size() < 400) {
       servers_.push_back(&simulation.add_server(register_sized_method));
-      workload.add_stream(client.open_session(*servers_.back()), {.options = {.timeout = 10s}});
+      workload.add_stream(client.open_session(*servers_.back()),
+                          {.options = {.timeout = 10s, .wait_for_ready = true}});
     }
     call_all_servers();
     workload.measure_interval(200ms, 0ms);

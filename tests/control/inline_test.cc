@@ -137,7 +137,7 @@ TEST_F(InlineOverload, StallInsideHandlerDoesNotDisableItsMethod) {
 TEST_F(InlineOverload, StallsOfHealthyServerRefuseNothing) {
   simulation.set_default_link({.faults = kStandardLoss});
   start_inline_server(200us);
-  add_open_loop_clients(100, 4000, {});
+  add_open_loop_clients(100, 4000, {.options = {.wait_for_ready = true}});
   simulation.run_for(100ms);
   for (const Duration stall : {5ms, 5ms, 20ms, 5ms, 60ms, 5ms, 150ms, 5ms}) {
     server->pause();

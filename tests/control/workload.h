@@ -57,6 +57,8 @@ class CallStream {
 
   void start_closed_loop(std::size_t depth) {
     is_closed_loop_ = true;
+    // Refusals take no virtual time, so the loop would repeat them for ever.
+    shape_.options.wait_for_ready = true;
     for (std::size_t index = 0; index < depth; ++index) issue_call();
   }
 

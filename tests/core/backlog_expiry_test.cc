@@ -25,7 +25,7 @@ class BacklogExpiryTest : public SimulationTest {
     const TimePoint deadline = client->get_endpoint().get_time() + timeout;
     for (int index = 0; index < call_count; ++index) {
       ++outstanding_count;
-      dead_session.call(kEcho, ByteView(), {.deadline = deadline},
+      dead_session.call(kEcho, ByteView(), {.deadline = deadline, .wait_for_ready = true},
                         [this, deadline](const CallResult& result) {
                           --outstanding_count;
                           EXPECT_EQ(result.execution, Execution::kNotExecuted);
@@ -88,7 +88,7 @@ class BacklogExpiryTest : public SimulationTest {
   }
   void run_outage_with_slow_callbacks() {
     for (int index = 0; index < 1000; ++index) {
-      dead_session.call(kEcho, ByteView(), {.timeout = 10ms + index * 200us},
+      dead_session.call(kEcho, ByteView(), {.timeout = 10ms + index * 200us, .wait_for_ready = true},
                         [this](const CallResult& /*result*/) { client->consume_cpu_time(100us, 0); });
     }
     simulation.run_for(2s);
@@ -206,7 +206,8 @@ TEST_F(KnownIssueBacklogTest, ExcessRateOverManySessionsIsRefused) {
 TEST_F(KnownIssueBacklogTest, ExcessRateIsRefusedBesideALongerQueue) {
   const Session long_session = open_dead_sessions(1).front();
   for (int index = 0; index < 100'000; ++index)
-    long_session.call(kEcho, ByteView(), {.timeout = 60s}, [](const CallResult& /*result*/) {});
+    long_session.call(kEcho, ByteView(), {.timeout = 60s, .wait_for_ready = true},
+                      [](const CallResult& /*result*/) {});
   run_load(1000, 100ms);
   expect_known_lateness(21ms);
 }

@@ -33,8 +33,10 @@ TEST_P(LongDeadlineTest, QueuedAndLargeCallsSurviveLossAndAPause) {
   start_nodes();
   simulation.set_default_link({.faults = {.loss = 0.05}});
   const auto get_size = [](std::size_t index) -> std::size_t { return index % 50 == 0 ? 500'000 : 20; };
+  CallOptions options = GetParam();
+  options.wait_for_ready = true;
   for (std::size_t index = 0; index < 500; ++index)
-    submit_call(kEcho, make_payload(get_size(index), index), GetParam());
+    submit_call(kEcho, make_payload(get_size(index), index), options);
   simulation.run_for(300us);
   server->pause();
   simulation.run_for(3s);

@@ -253,7 +253,7 @@ TEST_F(ProgressTest, EachOfManyQueuedCallsTimesOutAtItsDeadline) {
   Duration max_error{};
   for (std::uint32_t index = 0; index < kCallCount; ++index) {
     const Duration timeout = 1s + index * 7919 % 100'000 * 1us;
-    session.call(kEcho, ByteView(), {.timeout = timeout},
+    session.call(kEcho, ByteView(), {.timeout = timeout, .wait_for_ready = true},
                  [&, deadline = simulation.get_time() + timeout](const CallResult& /*result*/) {
                    max_error = std::max(max_error, std::chrono::abs(simulation.get_time() - deadline));
                  });

@@ -28,7 +28,8 @@ class QueueShareTest : public SimulationTest {
     ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
     server->crash();
     for (int count = 0; count < 50; ++count) {
-      submit_call(kEcho, large_request, {.timeout = 100s - count * timeout_decrement});
+      submit_call(kEcho, large_request,
+                  {.timeout = 100s - count * timeout_decrement, .wait_for_ready = true});
       simulation.run_for(10us);
     }
     simulation.run_for(40s);
@@ -43,7 +44,7 @@ class QueueShareTest : public SimulationTest {
     start_nodes({}, {.limits = limits});
     const Session healthy_session = client->open_session(add_server());
     lose_connection_with_full_queue();
-    EXPECT_EQ(run_call(kEcho, large_request).status, Status::kQueueFull);
+    EXPECT_EQ(run_call(kEcho, large_request, {.wait_for_ready = true}).status, Status::kQueueFull);
     session = healthy_session;
     EXPECT_EQ(run_call(kEcho, large_request).status, Status::kOk);
   }
@@ -96,7 +97,7 @@ TEST_P(ReturnedCallReserveTest, ReserveCountsReturnedCalls) {
   lose_connection_with_full_queue();
   for (std::size_t index = 17; index < calls.size(); ++index) session.cancel(calls[index].id);
   simulation.run_for(1ms);
-  for (int count = 0; count < 27; ++count) submit_call(kEcho, large_request);
+  for (int count = 0; count < 27; ++count) submit_call(kEcho, large_request, {.wait_for_ready = true});
   EXPECT_EQ(get_client_statistics().queued_calls, 24U);  // Eight ninths of 27.
 }
 

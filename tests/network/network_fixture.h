@@ -149,7 +149,7 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
                    std::function<void(const CallResult&)> on_result) {
     std::string request = fmt::format("{:0{}}", ++last_id_, kIdBytes);
     while (request.size() < request_bytes) request += static_cast<char>(random_() >> 8);
-    session.call(kEcho, as_bytes(request), {.timeout = timeout},
+    session.call(kEcho, as_bytes(request), {.timeout = timeout, .wait_for_ready = true},
                  [request, on_result = std::move(on_result)](const CallResult& result) {
                    EXPECT_TRUE(!result.is_ok() || as_text(result.response()) == request);
                    on_result(result);

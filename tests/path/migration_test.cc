@@ -208,9 +208,10 @@ TEST_F(MigrationTest, SlotsOnReplacedBackendBlockNoCallWhileAnotherSessionIsBack
 TEST_F(MigrationTest, BackendThatAppearsAfterALongOutageIsReachedWithinTwoSeconds) {
   connect_through_load_balancer();
   server->crash();
-  for (int count = 0; count < 100; ++count) EXPECT_FALSE(run_call(kEcho, "a").is_ok());
+  for (int count = 0; count < 100; ++count)
+    EXPECT_FALSE(run_call(kEcho, "a", {.wait_for_ready = true}).is_ok());
   backend = &other_server;
-  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 2s}), HasResponse("b"));
+  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 2s, .wait_for_ready = true}), HasResponse("b"));
 }
 
 TEST_F(MigrationTest, PausedBackendStillAnswersItsCallAfterAnotherHasTakenOver) {

@@ -123,7 +123,7 @@ TEST_F(HostNameTest, OutageOfManyNamesCausesFewLookupsAndFlows) {
     const std::string name = fmt::format("shard{}.test:7400", index);
     simulation.set_dns_record(name, {{.ip = first.get_address().ip, .port = std::uint16_t(1 + index)}});
     open_session(simulation.resolve_name(name));
-    submit_call(kEcho, "", {.timeout = 100s});
+    submit_call(kEcho, "", {.timeout = 100s, .wait_for_ready = true});
   }
   simulation.run_for(30s);
   datagrams.clear();

@@ -105,7 +105,7 @@ TEST_F(VerificationTest, ProbeAnswerOfARemovedAddressIsDiscarded) {
   name.set_addresses({first.get_address()});
   simulation.run_for(500ms);
   start_shard(first, "a");
-  EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
+  EXPECT_THAT(run_call(kCustom, "", {.wait_for_ready = true}), HasResponse("a"));
   EXPECT_EQ(get_client_statistics().route_changes, 0U);
 }
 
@@ -258,9 +258,9 @@ TEST_F(VerificationTest, CallsToManyShardsSucceedShortlyAfterAPartition) {
   EXPECT_EQ(failure_count, 0);
 }
 
-using KnownIssueShortTimeoutTest = VerificationTest;
+using ShortTimeoutTest = VerificationTest;
 
-TEST_F(KnownIssueShortTimeoutTest, CallsToASingleAddressLeaveADroppedFlow) {
+TEST_F(ShortTimeoutTest, CallsToASingleAddressLeaveADroppedFlow) {
   const auto count_successes = [this](Duration timeout) {
     client = &add_client();
     drop_default_flow(first);
@@ -273,11 +273,10 @@ TEST_F(KnownIssueShortTimeoutTest, CallsToASingleAddressLeaveADroppedFlow) {
     return success_count;
   };
   EXPECT_GT(count_successes(100ms), 0);
-  const int success_count = count_successes(1ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(success_count, 0), "success_count");
+  EXPECT_GT(count_successes(1ms), 0);
 }
 
-TEST_F(KnownIssueShortTimeoutTest, SessionsPerCallToASingleAddressLeaveADroppedFlow) {
+TEST_F(ShortTimeoutTest, SessionsPerCallToASingleAddressLeaveADroppedFlow) {
   const auto count_successes = [this](bool keeps_session) {
     client = &add_client();
     drop_default_flow(first);
@@ -291,8 +290,7 @@ TEST_F(KnownIssueShortTimeoutTest, SessionsPerCallToASingleAddressLeaveADroppedF
     return success_count;
   };
   EXPECT_GT(count_successes(true), 0);
-  const int success_count = count_successes(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(success_count, 0), "success_count");
+  EXPECT_GT(count_successes(false), 0);
 }
 
 }  // namespace

@@ -36,7 +36,7 @@ constexpr MethodId kCustom = 3;
 
 /// Long enough for a loaded machine and a sanitizer.
 constexpr Duration kTestTimeout = 60s;
-inline const CallOptions kCallOptions{.timeout = kTestTimeout};
+inline const CallOptions kCallOptions{.timeout = kTestTimeout, .wait_for_ready = true};
 
 // NOLINTBEGIN(readability-identifier-naming)
 MATCHER_P(HasResponse, expected, "") { return arg.is_ok() && as_text(arg.response()) == expected; }
@@ -145,6 +145,7 @@ class LoopbackTest : public ::testing::Test {
     if (!server) create_server();
     server->start();
     options.credentials = key;
+    options.tuning.failure_timeout = failure_timeout;
     client.emplace(options);
     session = client->open_session(server->get_local_address(), kUnnamedSession);
   }
@@ -158,6 +159,8 @@ class LoopbackTest : public ::testing::Test {
   }
 
   const ClusterKey key = ClusterKey::generate();
+  /// On a loaded machine, a healthy server can be silent for longer than the default.
+  Duration failure_timeout = kTestTimeout;
   std::atomic<std::uint64_t> echo_count{0};
   ThreadBlocker blocker;
   Collector<ServerCall> deferred_calls;

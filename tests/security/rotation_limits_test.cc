@@ -169,7 +169,8 @@ TEST_F(RotationLimitsTest, IdleClientKeepsTheOnlyEntryIfAPartitionInterruptsTheR
       simulation.partition_nodes(*client, *server);
       simulation.run_for(duration);
       simulation.heal_partitions();
-      ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a")) << duration.count() << " ns, step " << step;
+      ASSERT_THAT(run_call(kEcho, "a", {.wait_for_ready = true}), HasResponse("a"))
+          << duration.count() << " ns, step " << step;
     }
   }
 }
@@ -248,7 +249,7 @@ TEST_F(RotationLimitsTest, RotationDuringAPartitionTakesNoSecondEntry) {
   client->set_credentials(new_key);
   simulation.run_for(5s);
   simulation.heal_partitions();
-  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  ASSERT_THAT(run_call(kEcho, "a", {.wait_for_ready = true}), HasResponse("a"));
   const Session first_session = std::exchange(session, add_client().open_session(*server));
   EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b"));
 }

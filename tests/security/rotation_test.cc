@@ -281,7 +281,7 @@ TEST_F(RotationTest, StoppedServerIsNotReportedAsARejectedKey) {
   simulation.run_for(3s);
   server->crash();
   simulation.run_for(10s);
-  EXPECT_EQ(run_call(kEcho, "a").status, Status::kTimeout);
+  EXPECT_EQ(run_call(kEcho, "a", {.wait_for_ready = true}).status, Status::kTimeout);
 }
 
 TEST_F(RotationTest, LongHandshakeForgetsTheKeyRejectionOfAStoppedServer) {
@@ -289,9 +289,9 @@ TEST_F(RotationTest, LongHandshakeForgetsTheKeyRejectionOfAStoppedServer) {
   submit_call(kEcho, "a", {.timeout = 60s});
   ASSERT_EQ(run_call(kEcho, "a").status, Status::kAuthenticationFailed);
   server->crash();
-  EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kTimeout, "host is down"));
+  EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kUnavailable, "host is down"));
   server->start();
-  EXPECT_EQ(run_call(kEcho, "a").status, Status::kAuthenticationFailed);
+  EXPECT_EQ(run_call(kEcho, "a", {.wait_for_ready = true}).status, Status::kAuthenticationFailed);
 }
 
 TEST_F(RotationTest, LongHandshakeForgetsTheServiceOfAStoppedServer) {
@@ -300,7 +300,7 @@ TEST_F(RotationTest, LongHandshakeForgetsTheServiceOfAStoppedServer) {
   dead_server.crash();
   const MutableServerName name({server->get_address(), dead_server.get_address()});
   session = client->get_endpoint().open_session(name, {.service_name = "shard-1"});
-  const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 10s});
+  const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 10s, .wait_for_ready = true});
   ASSERT_EQ(run_call(kEcho, "a", {.timeout = 10ms}).status, Status::kWrongService);
   server->crash();
   EXPECT_EQ(wait_for_completion(call).status, Status::kTimeout);

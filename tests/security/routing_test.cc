@@ -80,7 +80,7 @@ TEST_F(RoutingTest, ForgedSourceOfWelcomeDoesNotValidateAnotherServer) {
     if (datagram.destination == server->get_address()) datagram.destination = other_server.get_address();
     if (datagram.get_type() == DatagramType::kWelcome) datagram.source = server->get_address();
   });
-  EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kTimeout, ""));
+  EXPECT_THAT(run_call(kEcho, "a", {.wait_for_ready = true}), match_refusal(Status::kTimeout, ""));
   EXPECT_EQ(execution_count, 0U);
 }
 
@@ -164,7 +164,7 @@ TEST_F(RoutingTest, ConnectionWithoutAnAckIsReplacedAfterTwoSeconds) {
            datagram.get_type() != DatagramType::kWelcome;
   };
   const TimePoint start_time = simulation.get_time();
-  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 60s}), HasResponse("a"));
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 60s, .wait_for_ready = true}), HasResponse("a"));
   EXPECT_NEAR((simulation.get_time() - start_time) / 1.0s, 2.05, 0.05);
 }
 
@@ -185,7 +185,7 @@ TEST_F(RoutingTest, MisroutedRouteProbeChangesNoRoute) {
     if (datagram.destination == server->get_address() && datagram.source != client->get_address())
       datagram.destination = other_server.get_address();
   });
-  EXPECT_EQ(run_call(kEcho, "a").status, Status::kTimeout);
+  EXPECT_EQ(run_call(kEcho, "a", {.wait_for_ready = true}).status, Status::kTimeout);
   EXPECT_GT(other_server.get_endpoint().get_statistics().datagrams_sent, 0U);
   EXPECT_EQ(get_client_statistics().route_changes, 0U);
 }

@@ -297,6 +297,8 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
     case Status::kServerDraining:
       return is_refused && (session.server->has_drained || cluster_.may_impersonate_server);
     case Status::kUnavailable:
+      if (result.get_error_message().starts_with("the server is down"))
+        return is_refused && !call.addressed_generation && !call.waits_for_ready();
       return is_refused && call.is_answered && has_own_error();
     case Status::kUnknownMethod:
       return is_refused && plan.method == kUnregisteredMethod;

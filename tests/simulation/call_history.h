@@ -104,6 +104,7 @@ struct CallRecord {
     return plan.expects_resolution && completion && completion->execution == Execution::kUnknown &&
            !resolution;
   }
+  bool waits_for_ready() const { return index % 2 == 0; }
   bool is_finished() const { return completion && !is_resolution_pending(); }
 };
 

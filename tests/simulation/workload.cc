@@ -252,6 +252,7 @@ CallRecord& Workload::submit_call(SessionRecord& session, const CallPlan& plan, 
   };
   const Metadata metadata = CallHistory::build_metadata(call);
   options.metadata = metadata;
+  options.wait_for_ready = call.waits_for_ready();
   const Buffer request = CallHistory::build_request(call);
   const Session handle = session.handle;
   call.id = random_.draw_event(0.5)

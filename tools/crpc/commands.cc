@@ -34,7 +34,7 @@ class ServerConnection {
                                         arguments.service_name.empty()
                                             ? crpc::kUnnamedSession
                                             : crpc::SessionOptions{.service_name = arguments.service_name})),
-        options_{.timeout = std::chrono::milliseconds(arguments.timeout_ms)} {}
+        options_{.timeout = std::chrono::milliseconds(arguments.timeout_ms), .wait_for_ready = true} {}
 
   crpc::CallResult call_method(crpc::MethodId method, std::string_view request) {
     return session_.call_blocking(method, crpc::as_bytes(request), options_);

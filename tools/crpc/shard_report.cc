@@ -139,7 +139,7 @@ ClusterConnection::ClusterConnection(const crpc::Credentials& credentials, std::
                                      crpc::Duration timeout)
     : endpoint_({.credentials = credentials, .log = [](crpc::LogLevel, std::string_view) {}}),
       service_(std::move(service)),
-      call_options_{.timeout = timeout} {}
+      call_options_{.timeout = timeout, .wait_for_ready = true} {}
 
 crpc::Session ClusterConnection::open_session(const crpc::replication::ShardRecord& record,
                                               const crpc::Address& address) {

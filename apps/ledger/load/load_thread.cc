@@ -37,7 +37,7 @@ LoadThread::LoadThread(const LoadContext& context, std::uint32_t thread_index)
       endpoint_count_((command_.endpoint_count + thread_index) / command_.process.thread_count),
       generator_(command_.workload),
       random_(~command_.process.seed, make_call_id(command_.client_id, thread_index)),
-      call_options_{.timeout = command_.timeout, .priority = command_.priority},
+      call_options_{.timeout = command_.timeout, .priority = command_.priority, .wait_for_ready = true},
       next_call_id_(make_call_id(command_.client_id, thread_index + 1)),
       next_bulk_index_(thread_index),
       results_{.recorder = LoadRecorder(command_, endpoint_count_)},
@@ -382,7 +382,8 @@ std::uint64_t LoadThread::issue_bulk(SessionEntry& entry, crpc::TimePoint arriva
     issue_bulk(next_entry, now);
   };
   results_.recorder.record_bulk_issue();
-  issue_bulk_call(get_endpoint(entry), entry.session, request, {.timeout = command_.timeout}, complete_bulk);
+  issue_bulk_call(get_endpoint(entry), entry.session, request,
+                  {.timeout = command_.timeout, .wait_for_ready = true}, complete_bulk);
   return payload_bytes;
 }
 

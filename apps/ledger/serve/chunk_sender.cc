@@ -50,7 +50,7 @@ void ChunkSender::send_due_chunks() {
     if (outstanding_counts_[peer_index] == kMaxOutstandingChunksPerPeer) continue;
     ++outstanding_counts_[peer_index];
     issue_bulk_call(endpoint_, sessions_[peer_index], chunk,
-                    {.timeout = kChunkTimeout, .priority = crpc::Priority::kLow},
+                    {.timeout = kChunkTimeout, .priority = crpc::Priority::kLow, .wait_for_ready = true},
                     [this, peer_index, size](std::string_view status, std::string_view) {
                       --outstanding_counts_[peer_index];
                       if (status == "ok") {

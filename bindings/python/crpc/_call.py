@@ -13,7 +13,7 @@ BytesLike = bytes | bytearray | memoryview
 Metadata = Mapping[str, str | bytes]
 CallCoroutine = Coroutine[Any, Any, CallResult[Response]]
 # Those of _native.Session.start_call.
-_CallArguments = tuple[int | str, BytesLike, float | None, float | None, int, Metadata | None, bool]
+_CallArguments = tuple[int | str, BytesLike, float | None, float | None, int, Metadata | None, bool, bool]
 
 
 class Call(ProcessLocal, Generic[Response]):
@@ -68,7 +68,7 @@ async def _submit_and_wait(session: _native.Session, arguments: _CallArguments,
 
 def make_call_coroutine(session: _native.Session, method: int | str, request: BytesLike,
                         timeout: float | None, deadline: float | None, priority: int,
-                        metadata: Metadata | None, record_timing: bool,
+                        metadata: Metadata | None, record_timing: bool, wait_for_ready: bool,
                         decode_response: Callable[[bytes], Response]) -> CallCoroutine[Response]:
     """Returns a coroutine that submits a call, waits for it, and cancels it if the task is cancelled.
 
@@ -76,5 +76,6 @@ def make_call_coroutine(session: _native.Session, method: int | str, request: By
     """
     if metadata is not None and hasattr(metadata, "keys"):  # start_call reports any other type.
         metadata = dict(metadata)
-    arguments = method, _native.copy_request(request), timeout, deadline, priority, metadata, record_timing
+    arguments = (method, _native.copy_request(request), timeout, deadline, priority, metadata, record_timing,
+                 wait_for_ready)
     return _submit_and_wait(session, arguments, decode_response)

@@ -75,9 +75,11 @@ class Client(ProcessLocal):
 
     def __init__(self, credentials: Credentials, *, thread_count: int | None = None,
                  max_message_bytes: int | None = None, busy_poll: bool = False,
-                 faults: str | None = None, dscp: int | None = None) -> None:
+                 faults: str | None = None, dscp: int | None = None,
+                 failure_timeout: float | None = None) -> None:
         self._native_client = _native.Client(
-            _unwrap_credentials(credentials), thread_count, max_message_bytes, busy_poll, faults, dscp)
+            _unwrap_credentials(credentials), thread_count, max_message_bytes, busy_poll, faults, dscp,
+            failure_timeout)
 
     def open_session(self, server: str | MutableServerName, *, slot_count: int | None = None,
                      credit_count: int | None = None, max_queued_calls: int | None = None,

@@ -36,7 +36,7 @@ class PendingResult:
 class Session:
     def start_call(self, method: int | str, request: bytes | bytearray | memoryview, timeout: float | None,
                    deadline: float | None, priority: int, metadata: Mapping[str, str | bytes] | None,
-                   record_timing: bool, /) -> PendingResult: ...
+                   record_timing: bool, wait_for_ready: bool, /) -> PendingResult: ...
 
     def add_retries(self, max_attempts: int | None, initial_backoff: float | None, max_backoff: float | None,
                     budget_ratio: float | None, budget_burst: int | None, resolution_timeout: float | None,
@@ -52,7 +52,8 @@ class MutableServerName:
 
 class Client:
     def __init__(self, credentials: Credentials, thread_count: int | None, max_message_bytes: int | None,
-                 busy_poll: bool, faults: str | None, dscp: int | None, /) -> None: ...
+                 busy_poll: bool, faults: str | None, dscp: int | None,
+                 failure_timeout: float | None, /) -> None: ...
 
     def open_session(self, server: str | MutableServerName, slot_count: int | None, credit_count: int | None,
                      max_queued_calls: int | None, pin_incarnation: bool, service_name: str, /) -> Session: ...

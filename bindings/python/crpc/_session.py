@@ -23,35 +23,39 @@ class Session(ProcessLocal):
 
     def call_blocking(self, method: int | str, request: BytesLike, *, timeout: float | None = None,
                       deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                      metadata: Metadata | None = None, record_timing: bool = False) -> CallResult[bytes]:
+                      metadata: Metadata | None = None, record_timing: bool = False,
+                      wait_for_ready: bool = False) -> CallResult[bytes]:
         """Submits a call and waits for its result. Other threads run meanwhile.
 
         `method` is a number, or a full name such as "bank.Shard/Debit".
 
         `timeout` is in seconds, and `deadline` is a value of time.monotonic(). The earlier applies; with
         neither, the timeout is 1 s. Ctrl-C cancels the call, which may still have taken effect. With
-        `record_timing`, the result has a `timing`.
+        `record_timing`, the result has a `timing`. With `wait_for_ready`, the call waits for a server that is
+        down, instead of failing at once with Status.UNAVAILABLE.
         """
-        arguments = method, request, timeout, deadline, priority, metadata, record_timing
+        arguments = method, request, timeout, deadline, priority, metadata, record_timing, wait_for_ready
         return submit_and_wait_blocking(self._native_session, arguments, bytes)
 
     def call(self, method: int | str, request: BytesLike, *, timeout: float | None = None,
              deadline: float | None = None, priority: Priority = Priority.NORMAL,
-             metadata: Metadata | None = None, record_timing: bool = False) -> CallCoroutine[bytes]:
+             metadata: Metadata | None = None, record_timing: bool = False,
+             wait_for_ready: bool = False) -> CallCoroutine[bytes]:
         """The asyncio form of call_blocking. It copies its arguments, and its coroutine submits the call.
 
         Cancelling the task cancels the call, which may still have taken effect. To learn whether it did, use
         start_call.
         """
         return make_call_coroutine(self._native_session, method, request, timeout, deadline, priority,
-                                   metadata, record_timing, bytes)
+                                   metadata, record_timing, wait_for_ready, bytes)
 
     def start_call(self, method: int | str, request: BytesLike, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                   metadata: Metadata | None = None, record_timing: bool = False) -> Call[bytes]:
+                   metadata: Metadata | None = None, record_timing: bool = False,
+                   wait_for_ready: bool = False) -> Call[bytes]:
         """Submits a call without waiting for it. The parameters are those of call_blocking."""
         pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata,
-                                                  record_timing)
+                                                  record_timing, wait_for_ready)
         return Call(pending, bytes)
 
     def close(self) -> None:
@@ -98,21 +102,25 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
 
     def call_blocking(self, request: Request, *, timeout: float | None = None,
                       deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                      metadata: Metadata | None = None, record_timing: bool = False) -> CallResult[Response]:
+                      metadata: Metadata | None = None, record_timing: bool = False,
+                      wait_for_ready: bool = False) -> CallResult[Response]:
         encoded_request = self._encode_request(request)
-        arguments = self.method_id, encoded_request, timeout, deadline, priority, metadata, record_timing
+        arguments = (self.method_id, encoded_request, timeout, deadline, priority, metadata, record_timing,
+                     wait_for_ready)
         return submit_and_wait_blocking(self._native_session, arguments, self._decode_response)
 
     def call(self, request: Request, *, timeout: float | None = None,
              deadline: float | None = None, priority: Priority = Priority.NORMAL,
-             metadata: Metadata | None = None, record_timing: bool = False) -> CallCoroutine[Response]:
+             metadata: Metadata | None = None, record_timing: bool = False,
+             wait_for_ready: bool = False) -> CallCoroutine[Response]:
         return make_call_coroutine(self._native_session, self.method_id, self._encode_request(request),
                                    timeout, deadline, priority, metadata,
-                                   record_timing, self._decode_response)
+                                   record_timing, wait_for_ready, self._decode_response)
 
     def start_call(self, request: Request, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                   metadata: Metadata | None = None, record_timing: bool = False) -> Call[Response]:
+                   metadata: Metadata | None = None, record_timing: bool = False,
+                   wait_for_ready: bool = False) -> Call[Response]:
         pending = self._native_session.start_call(self.method_id, self._encode_request(request), timeout,
-                                                  deadline, priority, metadata, record_timing)
+                                                  deadline, priority, metadata, record_timing, wait_for_ready)
         return Call(pending, self._decode_response)

@@ -33,12 +33,13 @@ void define_credentials(py::module_& module) {
 
 std::shared_ptr<ClientHandle> create_client(const Credentials& credentials, py::handle thread_count,
                                             py::handle max_message_bytes, bool busy_poll, py::handle faults,
-                                            py::handle dscp) {
+                                            py::handle dscp, py::handle failure_timeout) {
   ClientOptions options{.credentials = credentials};
   set_integer_option(options.thread_count, thread_count, "thread_count");
   set_integer_option(options.limits.max_message_bytes, max_message_bytes, "max_message_bytes");
   options.tuning.busy_poll = busy_poll;
   set_integer_option(options.tuning.dscp, dscp, "dscp");
+  set_duration_option(options.tuning.failure_timeout, failure_timeout, "failure_timeout");
   if (!faults.is_none()) options.faults = FaultOptions::parse(convert_text(faults, "faults"));
   return ClientHandle::create_client(options);
 }
@@ -124,9 +125,10 @@ void define_client(py::module_& module) {
 
 ResultHandle start_call(const SessionHandle& session, py::handle method, py::handle request,
                         py::handle timeout, py::handle deadline, py::handle priority, py::handle metadata,
-                        py::handle record_timing) {
+                        py::handle record_timing, py::handle wait_for_ready) {
   const MethodId selector = convert_method(method);
-  CallOptions options{.record_timing = convert_boolean(record_timing, "record_timing")};
+  CallOptions options{.record_timing = convert_boolean(record_timing, "record_timing"),
+                      .wait_for_ready = convert_boolean(wait_for_ready, "wait_for_ready")};
   set_duration_option(options.timeout, timeout, "timeout");
   if (!deadline.is_none()) options.deadline = convert_deadline(deadline);
   options.priority =

@@ -74,6 +74,7 @@ struct Call {
         parameter_flags(make_parameter_flags(call.options)),
         priority(call.options.priority),
         is_oldest_stream_chunk(call.submission.stream_role == StreamRole::kOldestChunk),
+        waits_for_ready(call.options.wait_for_ready),
         extras(call_extras),
         callback(std::move(call.callback)) {}
 
@@ -137,6 +138,7 @@ struct Call {
   bool is_oldest_stream_chunk : 1 = false;
   /// It has held a slot, and was queued again. It takes no queue space from other servers.
   bool is_returned : 1 = false;
+  bool waits_for_ready : 1 = false;
   /// CallQueues::report_outcome frees it with the final outcome.
   CallExtras* extras = nullptr;
   CallCallback callback;

@@ -211,6 +211,17 @@ void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {
   }
 }
 
+void CallQueues::fail_calls_to_down_server(Peer& peer, const CallError& error) {
+  for (const auto& session : peer.sessions) {
+    if (!session) continue;
+    for (CallList* queue : {&session->large_queue, &session->queue}) {
+      for (auto next = queue->begin(); next != queue->end();) {
+        if (DetachedCall& call = *next++; !call.waits_for_ready) fail_queued_call(call, error);
+      }
+    }
+  }
+}
+
 void CallQueues::fail_calls_over_share(const Peer& peer) {
   const Limits& limits = context_.options.limits;
   // Each points behind the next call to check, so removing that call leaves it valid.

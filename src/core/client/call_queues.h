@@ -160,6 +160,8 @@ class CallQueues {
     fail_call(call, error);
   }
   void fail_queued_calls(Peer& peer, const CallError& error);
+  /// Fails the queued calls of `peer` that have not set CallOptions::wait_for_ready.
+  void fail_calls_to_down_server(Peer& peer, const CallError& error);
   /// Returns what one of several servers leaves free in a queue limit, of which it holds `held_amount`.
   static std::size_t count_reserve(std::size_t held_amount) {
     return held_amount / static_cast<std::size_t>(Quota::Share::kMost);

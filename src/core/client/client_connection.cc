@@ -86,9 +86,10 @@ void ClientConnection::set_state(State state) {
 void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   const Duration silence_duration = handshake_.get_silence_duration();
   if (peer_.queued_count == 0) {
-    const bool is_searching = handshake_.has_unanswered_hello() &&
-                              Liveness::may_continue_search(silence_duration) &&
-                              peer_.routes.has_other_address();
+    const bool is_searching =
+        (peer_.health.is_down() && peer_.health.has_recent_refusal(now)) ||
+        (handshake_.has_unanswered_hello() && silence_duration < ServerHealth::kProbingDuration);
+    if (!is_searching) peer_.health.mark_up();
     set_state(is_searching ? State::kSearching : State::kClosed);
   } else if (state_ == State::kSearching) {
     // A new call starts another handshake, so that it does not wait for the backoff of this one.
@@ -99,6 +100,8 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   if (!handshake_.has_unanswered_hello()) {
     peer_.routes.refresh_name(now);
   } else {
+    if (!handshake_.has_recent_answer() && context_.source_ports.can_receive_answers(get_route()))
+      detect_down_server(silence_duration, now);
     // A closed port is normal during a restart, so it hastens the search only if there is another address.
     const bool is_definite =
         handshake_.has_refusal() || (context_.path_errors.find_cause(get_route().address, now) &&
@@ -162,6 +165,7 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     ++context_.statistics.datagrams_stale;
     return;
   }
+  if (route_.is_current()) peer_.health.mark_up();
   if (is_awaiting_answer()) {
     // These reasons ask for another HELLO, which meets the same queue.
     if (notice.reason >= NoticeReason::kUseOtherKey && handshake_.has_unanswered_hello())
@@ -196,6 +200,7 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
     ++context_.statistics.datagrams_stale;
     return;
   }
+  if (route_.is_current()) peer_.health.mark_up();
   if (is_same_incarnation && peer_.connection == this && !liveness_.has_ack())
     peer_.eviction_count = handshake_.get_min_backoff_exponent() + 1;
   const CallError& error = liveness_.record_reset(reset, is_same_incarnation, now);
@@ -215,6 +220,8 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   const std::optional<ConnectionLink::Reply> reply =
       link_->handle_datagram(header, datagram, arrival_time, queue_delay, now);
   if (!reply) return;
+  if (peer_.health.is_down() && route_.is_current()) [[unlikely]]
+    peer_.health.mark_up();
   if (reply->is_saturated) [[unlikely]]
     record_saturation(peer_, link_->thread_count, arrival_time);
   if (!peer_.parallel_connections.empty() && peer_.connection == this && reply->ack_delay)
@@ -373,6 +380,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   if (const std::optional<CallError> error = liveness_.find_failure()) return abort_connection(*error, now);
   if (liveness_.is_silent()) {
     link_->exchange.get_delays().record_silence();
+    detect_down_server(link_->recovery.get_silence_duration(), now);
     if (state_ != State::kClosing) handle_silence(now);
   }
   if (liveness_.is_silence_lasting()) link_->exchange.get_transfers().yield_response_memory();
@@ -380,6 +388,21 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   if (state_ == State::kClosing) return link_->send_close(now);
   link_->send_probe(copies_frames, now);
   if (liveness_.take_incarnation_query()) handshake_.ask_incarnation();
+}
+
+// The calls of a peer with a resolver wait for the server that it finds.
+void ClientConnection::detect_down_server(Duration silence_duration, TimePoint now) {
+  const Duration failure_timeout = context_.options.tuning.failure_timeout;
+  if (peer_.connection != this || peer_.resolver || silence_duration < failure_timeout ||
+      !peer_.routes.is_search_unanswered())
+    return;
+  const auto cause = context_.path_errors.find_cause(get_route().address, now);
+  if (!peer_.health.mark_down(describe_silence(cause, SilenceEffect::kServerDown))) return;
+  for (ClientConnection* connection : peer_.connections) {
+    if (connection->takes_new_calls()) connection->link_->exchange.return_unsent_calls();
+  }
+  if (peer_.queued_count > 0)
+    queues_.fail_calls_to_down_server(peer_, peer_.health.record_refusal(failure_timeout, now));
 }
 
 // A transmitted call could not run on another server anyway: only its own has the connection's keys.

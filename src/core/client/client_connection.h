@@ -54,7 +54,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// True if it is in Peer::parallel_connections.
   bool is_parallel() const { return state_ <= State::kEstablished && peer_.connection != this; }
   bool is_server_answering() const { return link_ && !link_->recovery.is_silent(); }
-  bool is_key_rejected() const { return liveness_.is_key_rejected(); }
   /// True if calls may be transmitted. Requires a link.
   bool is_validated(TimePoint now) const {
     return link_->keys.allows_calls() && liveness_.has_recent_ack(now);
@@ -83,7 +82,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
     const ClientSession& session = call.session;
     const Submission& submission = call.submission;
     if (state_ != State::kEstablished || session.usage.slot_count >= session.slot_limit ||
-        !peer_.ready_sessions.empty() || !link_->exchange.has_room() ||
+        !peer_.ready_sessions.empty() || peer_.health.is_down() || !link_->exchange.has_room() ||
         !link_->exchange.is_small_call(submission.method, submission.request.size(),
                                        call.options.metadata.get_bytes().size()) ||
         (session.is_pinned && session.pinned_incarnation != link_->incarnation)) [[unlikely]] {
@@ -189,6 +188,10 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void handle_probe_timeout(TimePoint now);
   /// Moves a silent connection to another route to its server, or leaves new calls to another connection.
   void handle_silence(TimePoint now);
+  /// Marks the peer as down after `silence_duration` of Peer::connection, if no other route answers either.
+  /// Call it before the failure is reported to the route search, whose probes must have had time for an
+  /// answer.
+  void detect_down_server(Duration silence_duration, TimePoint now);
   void give_up_hung_calls(TimePoint now);
   void check_preemption(TimePoint now);
 

@@ -16,15 +16,14 @@ constexpr CallError kAllocationFailed{Status::kResourceExhausted,
 constexpr std::size_t kMaxExpiriesPerPoll = 256;
 /// A thread that polls this much after an expiry was due has been paused.
 constexpr Duration kMinPauseDuration = std::chrono::milliseconds(20);
+/// A caller that repeats such a call must let the thread poll, or no probe finds the server's return.
+constexpr Duration kDownServerRefusalDelay = std::chrono::milliseconds(1);
 constexpr Duration kCapacityCheckInterval = std::chrono::milliseconds(1);
 
 CallError record_queue_timeout(const Call& call) {
   const Peer& peer = *call.session->peer;
   if (const auto error = peer.resolver ? peer.resolver->explain_queue_timeout() : std::nullopt) return *error;
   if (peer.connection != nullptr) return peer.connection->record_timeout(call);
-  // Without a free slot, no handshake starts that could report this.
-  if (std::ranges::any_of(peer.connections, &ClientConnection::is_key_rejected))
-    return {Status::kAuthenticationFailed, {"the server no longer accepts this connection's cluster key"}};
   return describe_queue_timeout(call);
 }
 
@@ -134,6 +133,16 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   const TimePoint now = context_.clock->get_recent_time();
   const bool is_due =
       connection != nullptr && (connection->wake_time <= now || connections_.is_receiving(*connection));
+  if (Peer& peer = *call.session.peer; connections_.is_peer_down(peer) && !call.options.wait_for_ready &&
+                                       !check_limits(call.session, submission.request.size(), 0)) {
+    const CallError error = peer.health.record_refusal(context_.options.tuning.failure_timeout, now);
+    if (down_server_calls_.size() >= context_.options.limits.max_queued_calls)
+      return refuse_call(submission.method, std::move(call.callback), error);
+    down_server_calls_.push_back(record_refusal(submission.method, std::move(call.callback), error));
+    down_server_refusal_time_ = std::min({down_server_refusal_time_, now + kDownServerRefusalDelay,
+                                          compute_deadline(call.options, call.submit_time)});
+    return;
+  }
   if (is_due && connection->has_sendable_calls()) ++overflow_count_;
   if (!is_queue_shared()) unshared_peer_id_ = call.session.peer->id;
   const bool is_exempt = submission.stream_role == StreamRole::kOldestChunk &&
@@ -159,14 +168,24 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
     connections_.request_preemption(*call.session.peer, now);
 }
 
+ClientEngine::RefusedCall ClientEngine::record_refusal(MethodId method, CallCallback&& callback,
+                                                       const CallError& error) {
+  queues_.count_call(method, error.status);
+  ++context_.statistics.calls_failed;
+  return {std::move(callback),
+          {.status = error.status, .execution = Execution::kNotExecuted, .error = error.text}};
+}
+
+void ClientEngine::release_down_server_calls() {
+  std::ranges::move(down_server_calls_, std::back_inserter(refused_calls_));
+  down_server_calls_ = std::vector<RefusedCall>();
+  down_server_refusal_time_ = TimePoint::max();
+}
+
 // A callback that answers a refusal with another call would recurse without bound, so a nested refusal
 // waits for the next poll.
 void ClientEngine::refuse_call(MethodId method, CallCallback&& callback, const CallError& error) {
-  queues_.count_call(method, error.status);
-  ++context_.statistics.calls_failed;
-  RefusedCall refused_call{
-      std::move(callback),
-      {.status = error.status, .execution = Execution::kNotExecuted, .error = error.text}};
+  RefusedCall refused_call = record_refusal(method, std::move(callback), error);
   if (is_delivering_refusal_) {
     refused_calls_.push_back(std::move(refused_call));
   } else {
@@ -285,6 +304,8 @@ void ClientEngine::run_commands(TimePoint now) {
 bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
                                     const std::function<void()>& apply_key_changes) {
   if (now >= capacity_check_time_) checked_dequeue_count_.reset();
+  if (now >= down_server_refusal_time_) [[unlikely]]
+    release_down_server_calls();
   const bool has_work = expire_calls(now) || has_commands();
   // Returns whether a key change is pending. That reschedules every connection, so not inside
   // run_connections.
@@ -316,13 +337,14 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
 TimePoint ClientEngine::get_next_deadline() const {
   if (has_commands()) return TimePoint{};
   return std::min({connections_.get_next_wake_time(), queues_.get_next_deadline(), capacity_check_time_,
-                   queues_.get_slabs().get_trim_time()});
+                   down_server_refusal_time_, queues_.get_slabs().get_trim_time()});
 }
 
 void ClientEngine::shut_down() {
   const TimePoint now = context_.clock->get_time();
   is_shut_down_ = true;
   checked_dequeue_count_.reset();
+  release_down_server_calls();
   queues_.run_postponed_callbacks(now);
   connections_.close_connections(kEndpointDestroyed, now);
   while (has_commands()) {

@@ -72,6 +72,9 @@ class ClientEngine {
   /// If the endpoint's queue has no room for these calls, reduces the server that had the whole queue to its
   /// share.
   void reclaim_queue_space(const ClientSession& session, std::size_t request_bytes, std::size_t call_count);
+  RefusedCall record_refusal(MethodId method, CallCallback&& callback, const CallError& error);
+  /// Makes run_commands complete `down_server_calls_`.
+  void release_down_server_calls();
   void refuse_call(MethodId method, CallCallback&& callback, const CallError& error);
   void deliver_refusal(RefusedCall& refused_call);
   /// Makes run_commands complete the call `id` of `session`, or all its calls if the session is closed.
@@ -99,6 +102,9 @@ class ClientEngine {
   bool has_key_change_ = false;
   std::vector<Abandonment> abandonments_;
   std::vector<RefusedCall> refused_calls_;
+  /// Calls that were submitted while their server was down, and when they complete.
+  std::vector<RefusedCall> down_server_calls_;
+  TimePoint down_server_refusal_time_ = TimePoint::max();
   CapacityWaiters capacity_waiters_;
   /// CallQueues::get_dequeue_count when the waiters were last checked. Empty forces a check.
   std::optional<std::uint64_t> checked_dequeue_count_;

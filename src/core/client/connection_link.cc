@@ -212,8 +212,8 @@ CallError ConnectionLink::record_timeout(const Call& call) {
     exchange.get_shedder().record_failure(call, call.deadline);
   const char* format = "the call was not answered within its timeout of {value} us";
   if (liveness_.is_silent()) {
-    format =
-        describe_silence(context_.path_errors.find_cause(channel.address, context_.clock->get_time()), false);
+    format = describe_silence(context_.path_errors.find_cause(channel.address, context_.clock->get_time()),
+                              SilenceEffect::kCallTimeout);
   } else if (!call.is_transmitted) {
     format = describe_queue_timeout(call).text.format;
   } else if (call.state == CallState::kPending) {

@@ -79,7 +79,9 @@ Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::s
   Peer& peer =
       peers_
           .emplace(std::piecewise_construct, std::forward_as_tuple(key),
-                   std::forward_as_tuple(id, RouteSelector(server, context_.source_ports, context_.entropy),
+                   std::forward_as_tuple(id,
+                                         RouteSelector(server, context_.source_ports, context_.entropy,
+                                                       context_.options.tuning.failure_timeout),
                                          service_name))
           ->second;
   peer.key = key;
@@ -141,8 +143,9 @@ void ConnectionPool::erase_unused_peer(Peer& peer, TimePoint now) {
 
 void ConnectionPool::schedule_peer(Peer& peer, TimePoint now) {
   const bool may_connect = !peer.resolver || peer.resolver->handle_queue_change(now);
+  if (peer.connection == nullptr && peer.get_session_count() == 0) peer.health.mark_up();
   // Also without a free slot, because another server may answer.
-  if (peer.connection == nullptr && peer.queued_count > 0 && may_connect)
+  if (peer.connection == nullptr && (peer.queued_count > 0 || peer.health.is_down()) && may_connect)
     connections_.create_object(context_, queues_, peer);
   if (peer.connection != nullptr && peer.connection != receiving_connection_)
     scheduler_.schedule_connection(*peer.connection, now);
@@ -238,6 +241,7 @@ bool ConnectionPool::verify_server(ClientConnection& connection, std::uint64_t i
     if (!is_same_server) connection.start_retirement();
     return is_same_server;
   }
+  peer.health.mark_up();
   const bool is_redirect_target = peer.routes.record_server(incarnation);
   connection.follow_route_change();
   if (peer.connection != &connection) return false;
@@ -281,6 +285,7 @@ void ConnectionPool::handle_route_answer(const Notice& notice, std::string_view 
   if (probe == nullptr || !is_from_dialled_server(notice, source, probe->route.address)) {
     ++context_.statistics.datagrams_stale;
   } else if ((notice.value & Notice::kDrainingFlag) == 0 && peer->verifier.accepts_service(service_name)) {
+    peer->health.mark_up();
     probe->incarnation = notice.incarnation;
     probe->is_server_full = (notice.value & Notice::kFullFlag) != 0;
     arm_peer_timer(*peer, now);
@@ -324,6 +329,7 @@ void ConnectionPool::update_route(Peer& peer, TimePoint now) {
 void ConnectionPool::apply_redirect(Peer& peer, const Address& address, const AttemptStart& attempt_start,
                                     TimePoint now) {
   peer.routes.apply_redirect(address, attempt_start);
+  peer.health.mark_up();
   update_route(peer, now);
 }
 
@@ -332,6 +338,7 @@ void ConnectionPool::run_peer_timers(TimePoint now) {
     Peer* const peer = find_peer(id);
     if (peer == nullptr) continue;
     peer->routes.apply_addresses();
+    peer->health.mark_up();
     // The first address of a list may have just returned.
     if (!peer->routes.has_host_name()) peer_timers_.move_timer(id, peer->timer_time, now);
     update_route(*peer, now);

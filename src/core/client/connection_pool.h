@@ -33,6 +33,10 @@ class ConnectionPool {
   void update_connection(ClientConnection& connection, TimePoint now);
 
   Peer* find_peer(std::uint64_t id) const;
+  /// True if the servers of `peer` are down, unless its name may just have got other addresses.
+  bool is_peer_down(const Peer& peer) const {
+    return peer.health.is_down() && !peer_timers_.has_changed_peers();
+  }
   std::size_t get_peer_count() const { return peers_.size(); }
   /// True if `connection` is handling datagrams, after which it is scheduled anyway.
   bool is_receiving(const ClientConnection& connection) const { return &connection == receiving_connection_; }

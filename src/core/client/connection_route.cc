@@ -15,6 +15,7 @@ constexpr Duration kMinTrialDuration = std::chrono::milliseconds(20);
 bool ConnectionRoute::detect_change() {
   if (is_current()) return false;
   const Route& route = peer_.routes.get_route();
+  peer_.health.mark_up();
   ++context_.statistics.route_changes;
   context_.options.log(
       LogLevel::kInfo,

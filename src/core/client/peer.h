@@ -8,6 +8,7 @@
 #include "core/admission/queue_monitor.h"
 #include "core/client/call_resolver.h"
 #include "core/client/connection_count_controller.h"
+#include "core/connection/server_health.h"
 #include "core/path/name_state.h"
 #include "core/path/route_selector.h"
 #include "core/path/server_verifier.h"
@@ -180,6 +181,7 @@ struct Peer {
   std::uint64_t server_incarnation = 0;
   /// They share the small calls with `connection`, to use further threads of its server.
   std::vector<ClientConnection*> parallel_connections;
+  ServerHealth health;
   /// Sessions for which get_ready_call() is not null, served round-robin.
   SessionList<&ClientSession::ready_hook> ready_sessions;
   std::size_t queued_count = 0;

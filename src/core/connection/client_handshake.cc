@@ -232,7 +232,7 @@ CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
              timeout_us}};
   }
   const auto cause = context_.path_errors.find_cause(route_.address, context_.clock->get_time());
-  return {Status::kTimeout, {describe_silence(cause, true), timeout_us}};
+  return {Status::kTimeout, {describe_silence(cause, SilenceEffect::kHandshakeTimeout), timeout_us}};
 }
 
 }  // namespace crpc::detail

@@ -76,6 +76,10 @@ class Handshake {
     refusal_lifetime_ = kRefusalLifetime;
   }
   bool has_refusal() const { return refusal_error_.has_value(); }
+  /// True if a server has answered one of the latest HELLOs, although not with WELCOME.
+  bool has_recent_answer() const {
+    return refusal_lifetime_ + key_rejection_lifetime_ + other_server_lifetime_ + busy_lifetime_ > 0;
+  }
 
   /// Returns when the first HELLO of the current key exchange left.
   TimePoint get_exchange_start_time() const { return exchange_start_time_; }

@@ -15,8 +15,6 @@ constexpr std::uint32_t kProbesPerIncarnationQuery = 8;
 constexpr Duration kLastingSilence = std::chrono::milliseconds(100);
 /// A connection that has never been acked holds no call, so it is cheap to replace.
 constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
-/// A route search can take longer than the calls that started it.
-constexpr Duration kMaxSearchSilence = std::chrono::seconds(1);
 
 /// A draining server stops waiting after DrainMonitor::kBusySilence, which is several times as long.
 constexpr Duration kRetiringKeepaliveInterval = std::chrono::milliseconds(500);
@@ -34,7 +32,8 @@ CallError make_give_up_error(const char* format, Duration timeout) {
 }
 
 Duration Liveness::compute_min_backoff(Duration silence_duration, TimePoint now) const {
-  Duration queue_backoff = answer_delay_.compute_backoff(now);
+  Duration queue_backoff =
+      std::min(answer_delay_.compute_backoff(now), context_.options.tuning.failure_timeout);
   Duration fleet_backoff = silent_peer_entry_.compute_min_backoff(silence_duration);
   if (recovery_ != nullptr) {
     queue_backoff = std::min(queue_backoff, validity_period_ / kProbesPerValidityPeriod);
@@ -42,8 +41,6 @@ Duration Liveness::compute_min_backoff(Duration silence_duration, TimePoint now)
   }
   return std::max(queue_backoff, fleet_backoff);
 }
-
-bool Liveness::may_continue_search(Duration silence_duration) { return silence_duration < kMaxSearchSilence; }
 
 void Liveness::start_monitoring(LossRecovery& recovery, Duration server_idle_timeout) {
   recovery_ = &recovery;

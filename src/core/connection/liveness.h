@@ -27,8 +27,6 @@ class Liveness {
   void record_hello() { silent_peer_entry_.set_silent(true); }
   /// Returns the minimum time from a probe or HELLO to the next.
   Duration compute_min_backoff(Duration silence_duration, TimePoint now) const;
-  /// True if a handshake that no call waits for may continue after `silence_duration`, for a route search.
-  static bool may_continue_search(Duration silence_duration);
 
   /// The server has sent WELCOME. All members below require that. `recovery` outlives this object's use.
   void start_monitoring(LossRecovery& recovery, Duration server_idle_timeout);
@@ -61,7 +59,6 @@ class Liveness {
   bool has_recent_ack(TimePoint now) const {
     return reset_error_ == nullptr && has_ack() && now < recovery_->get_acked_send_time() + validity_period_;
   }
-  bool is_key_rejected() const { return key_rejection_lifetime_ > 0 && is_silent(); }
   /// Returns the error with which the connection ends at this probe timeout, if any.
   std::optional<CallError> find_failure() const;
   /// True if a connection that repeats CLOSE stops doing so.

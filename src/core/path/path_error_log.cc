@@ -1,14 +1,18 @@
 #include "core/path/path_error_log.h"
 
+#include <array>
+
 namespace crpc::detail {
 
 // ErrorText needs string literals, which only the preprocessor can join.
-#define CRPC_DESCRIBE(explanation)                                                                  \
-  (is_connecting                                                                                    \
-       ? "the server did not complete the handshake within the timeout of {value} us: " explanation \
-       : "the timeout of {value} us expired while the server answered no probe: " explanation)
+#define CRPC_DESCRIBE(explanation)                                                                       \
+  std::array{"the server did not complete the handshake within the timeout of {value} us: " explanation, \
+             "the timeout of {value} us expired while the server answered no probe: " explanation,       \
+             "the server is down, because it answered no probe for the failure_timeout of {limit} "      \
+             "ms: " explanation}                                                                         \
+      .at(static_cast<std::size_t>(effect))
 
-const char* describe_silence(std::optional<PathError::Cause> cause, bool is_connecting) {
+const char* describe_silence(std::optional<PathError::Cause> cause, SilenceEffect effect) {
   using Cause = PathError::Cause;
   if (cause == Cause::kPortClosed) return CRPC_DESCRIBE("the port is closed (ICMP port unreachable)");
   if (cause == Cause::kProhibited)

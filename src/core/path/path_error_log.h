@@ -40,8 +40,10 @@ class PathErrorLog {
   std::map<Address, Entry> entries_;
 };
 
+enum class SilenceEffect : std::uint8_t { kHandshakeTimeout, kCallTimeout, kServerDown };
+
 /// Returns the ErrorText format of a timeout during which the server sent nothing. {value} is the timeout in
 /// us.
-const char* describe_silence(std::optional<PathError::Cause> cause, bool is_connecting);
+const char* describe_silence(std::optional<PathError::Cause> cause, SilenceEffect effect);
 
 }  // namespace crpc::detail

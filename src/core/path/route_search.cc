@@ -18,8 +18,9 @@ RouteProbe* find_probe(std::span<RouteProbe> probes, const ProbeNonce& nonce) {
   return probe != probes.end() ? &*probe : nullptr;
 }
 
-RouteSearch::RouteSearch(SourcePortPool& ports, const EntropySource& entropy, TimePoint now)
-    : ports_(ports), entropy_(entropy), start_time_(now), round_time_(now + kMinRoundInterval) {
+RouteSearch::RouteSearch(SourcePortPool& ports, const EntropySource& entropy, TimePoint now,
+                         Duration first_round_delay)
+    : ports_(ports), entropy_(entropy), start_time_(now), round_time_(now + first_round_delay) {
   ++ports_.search_count;
 }
 

@@ -28,7 +28,7 @@ RouteProbe* find_probe(std::span<RouteProbe> probes, const ProbeNonce& nonce);
 /// stale conntrack entry or a broken ECMP member.
 class RouteSearch {
  public:
-  /// The delay before the first round, and between early rounds (the Connection Attempt Delay of RFC 8305).
+  /// The interval between early rounds (the Connection Attempt Delay of RFC 8305).
   static constexpr Duration kMinRoundInterval = std::chrono::milliseconds(250);
   static constexpr Duration kMaxRoundInterval = std::chrono::milliseconds(500);
   static constexpr std::size_t kMaxAddressesPerRound = 8;
@@ -37,13 +37,15 @@ class RouteSearch {
   static constexpr std::uint32_t kAttemptCount = 3;
 
   /// `ports` and `entropy` outlive the search.
-  RouteSearch(SourcePortPool& ports, const EntropySource& entropy, TimePoint now);
+  RouteSearch(SourcePortPool& ports, const EntropySource& entropy, TimePoint now,
+              Duration first_round_delay = kMinRoundInterval);
   RouteSearch(const RouteSearch&) = delete;
   RouteSearch& operator=(const RouteSearch&) = delete;
   ~RouteSearch() { --ports_.search_count; }
 
   Duration get_duration(TimePoint now) const { return now - start_time_; }
   bool has_started_round() const { return round_count_ > 0; }
+  std::size_t get_round_count() const { return round_count_; }
   bool is_round_due(TimePoint now) const { return now >= round_time_; }
 
   /// Returns the probes to send, valid until the next round. They rank in this order: `first_route`, its

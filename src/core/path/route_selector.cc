@@ -13,10 +13,12 @@ constexpr Duration kRepeatInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
-RouteSelector::RouteSelector(ServerName name, SourcePortPool& ports, const EntropySource& entropy)
+RouteSelector::RouteSelector(ServerName name, SourcePortPool& ports, const EntropySource& entropy,
+                             Duration failure_timeout)
     : name_(std::move(name)),
       ports_(ports),
       entropy_(entropy),
+      failure_timeout_(failure_timeout),
       first_address_(name_.get_addresses().front()),
       route_{first_address_, ports.acquire_default_port()} {}
 
@@ -37,6 +39,13 @@ bool RouteSelector::has_other_address() const {
   const std::vector<Address> addresses = name_.get_addresses();
   return std::any_of(addresses.begin(), addresses.end(),
                      [this](const Address& address) { return address != route_.address; });
+}
+
+bool RouteSelector::is_search_unanswered() const {
+  if (!failure_search_ || failure_search_->find_best_answer(0) != nullptr) return false;
+  const std::size_t other_round_count =
+      has_other_address() ? (name_.get_addresses().size() - 1) / RouteSearch::kMaxAddressesPerRound + 1 : 0;
+  return failure_search_->get_round_count() > other_round_count;
 }
 
 bool RouteSelector::has_name_changed_since(const AttemptStart& attempt_start) const {
@@ -68,7 +77,8 @@ bool RouteSelector::would_server_accept_connection(std::uint64_t incarnation) co
 
 std::span<const RouteProbe> RouteSelector::record_failure(bool is_definite, std::uint64_t incarnation,
                                                           TimePoint now) {
-  if (!failure_search_) failure_search_ = std::make_unique<RouteSearch>(ports_, entropy_, now);
+  if (!failure_search_)
+    failure_search_ = std::make_unique<RouteSearch>(ports_, entropy_, now, failure_timeout_);
   RouteSearch& search = *failure_search_;
   if (const RouteProbe* answer = search.find_best_answer(incarnation); answer && answer->route != route_) {
     const std::span<const RouteProbe> probes = search.repeat_better_probes(*answer);

@@ -23,14 +23,19 @@ class RouteSelector {
   /// The mean time between the lookups of a peer that has been used, and the longest in an outage.
   static constexpr Duration kRefreshInterval = std::chrono::seconds(10);
 
-  /// `ports` and `entropy` outlive the selector.
-  RouteSelector(ServerName name, SourcePortPool& ports, const EntropySource& entropy);
+  /// `ports` and `entropy` outlive the selector. A search starts once the route has failed for
+  /// `failure_timeout`.
+  RouteSelector(ServerName name, SourcePortPool& ports, const EntropySource& entropy,
+                Duration failure_timeout = RouteSearch::kMinRoundInterval);
 
   const ServerName& get_name() const { return name_; }
   const Route& get_route() const { return route_; }
   /// Returns the incarnation that answered when the route was chosen, or zero if none did.
   std::uint64_t get_incarnation() const { return incarnation_; }
   bool is_searching() const { return failure_search_ != nullptr; }
+  /// True if the search has probed every address, and none has answered. Another address has had a whole
+  /// round interval for that, because its round-trip time is unknown.
+  bool is_search_unanswered() const;
   bool has_host_name() const;
   /// True if the name has an address other than that of the route.
   bool has_other_address() const;
@@ -85,6 +90,7 @@ class RouteSelector {
   ServerName name_;
   SourcePortPool& ports_;
   const EntropySource& entropy_;
+  Duration failure_timeout_;
   /// As of the latest apply_addresses.
   Address first_address_;
   Route route_;

@@ -109,7 +109,8 @@ void ShardLocator::ask_other_replicas() {
 
 void ShardLocator::send_request(const Session& session, const ShardMapRequest& request,
                                 std::function<void(ShardLocator&, const CallResult&)> handler) {
-  session.call(kGetShardMapMethod, encode_client_message(request), {.priority = Priority::kHigh},
+  session.call(kGetShardMapMethod, encode_client_message(request),
+               {.priority = Priority::kHigh, .wait_for_ready = true},
                [weak_self = weak_from_this(), handler = std::move(handler)](const CallResult& result) {
                  const auto self = weak_self.lock();
                  if (self && result.status != Status::kClosed) handler(*self, result);

@@ -45,8 +45,10 @@ ShardMap fetch_shard_map(Owner& owner, const ServerName& seeds, std::string_view
     bool is_permanent = true;
     for (const Address& address : seeds.get_addresses()) {
       try {
-        const CallResult result = owner.open_session(address, kUnnamedSession)
-                                      .call_blocking(kGetShardMapMethod, request, {seed_timeout, deadline});
+        const CallResult result =
+            owner.open_session(address, kUnnamedSession)
+                .call_blocking(kGetShardMapMethod, request,
+                               {.timeout = seed_timeout, .deadline = deadline, .wait_for_ready = true});
         if (auto map = decode_client_message<ShardMap>(result.response())) return std::move(*map);
         is_permanent &= is_permanent_seed_failure(result.status);
         // A request that the deadline has cut short explains less than an earlier one.

@@ -5,8 +5,9 @@
 namespace crpc::replication::detail {
 
 const CallOptions& PeerSessions::get_call_options(Lane lane) {
-  static const CallOptions urgent_options{.priority = Priority::kHigh};
-  static const CallOptions snapshot_options{.timeout = std::chrono::seconds(5), .priority = Priority::kHigh};
+  static const CallOptions urgent_options{.priority = Priority::kHigh, .wait_for_ready = true};
+  static const CallOptions snapshot_options{
+      .timeout = std::chrono::seconds(5), .priority = Priority::kHigh, .wait_for_ready = true};
   return lane == Lane::kSnapshot ? snapshot_options : urgent_options;
 }
 

@@ -232,3 +232,12 @@ def test_type_stubs_declare_the_extension_module() -> None:
     package_directory = Path(crpc.__file__).parent
     assert (package_directory / "py.typed").exists()
     check_names(ast.parse((package_directory / "_native.pyi").read_text()), crpc._native)
+
+
+def test_call_to_a_down_server_fails_unless_it_waits_for_ready(server: Server) -> None:
+    server.kill()
+    with crpc.Client(server.credentials, failure_timeout=0.02) as client:
+        session = client.open_session(server.address, service_name=crpc.UNNAMED)
+        result = session.call_blocking(ECHO, b"", timeout=LONG_TIMEOUT)
+        assert (result.status, result.execution) == (Status.UNAVAILABLE, Execution.NOT_EXECUTED)
+        assert session.call_blocking(ECHO, b"", timeout=0.1, wait_for_ready=True).status == Status.TIMEOUT

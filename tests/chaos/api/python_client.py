@@ -128,7 +128,8 @@ class RecordingClient:
         record.record_submission(self._arguments.process_index, shard_index, deadline,
                                  RESOLUTION_TIMEOUT if shard_index == 0 else 0)
         call = self._sessions[shard_index].start_call(record.method, record.request, deadline=deadline,
-                                                      metadata=record.metadata)
+                                                      metadata=record.metadata,
+                                                      wait_for_ready=not abandons_calls)
         if abandons_calls and random.random() < 0.02:
             call.cancel()
         return record, call

@@ -89,7 +89,8 @@ void Workload::issue_call(Method method) {
                                         (context_.abandons_calls ? kTimeouts.at(draw_integer(8)) : 10s),
                             .priority = draw_integer(50) == 0 ? static_cast<crpc::Priority>(draw_integer(3))
                                                               : crpc::Priority::kNormal,
-                            .record_timing = profile_.style == Style::kCallback && draw_integer(20) == 0};
+                            .record_timing = profile_.style == Style::kCallback && draw_integer(20) == 0,
+                            .wait_for_ready = !context_.abandons_calls || draw_integer(2) == 0};
   const std::uint64_t call_id = record_submission(
       method, session_id_, options.deadline + (profile_.style == Style::kRetrying ? kResolutionTimeout : 0s));
   const bool is_inline = method == kInline || method == kForward;
