@@ -6,6 +6,8 @@
 
 namespace crpc {
 
+using MethodPredicate = bool (*)(MethodId method);
+
 struct RetryOptions {
   /// Attempts of one call, the first included: at least 1.
   std::uint32_t max_attempts = 10;
@@ -21,14 +23,19 @@ struct RetryOptions {
   std::uint32_t budget_burst = 1000;
   /// How long a call with an unknown outcome waits for its resolution, also beyond its deadline.
   SaturatingDuration resolution_timeout = std::chrono::seconds(1);
+  /// Returns true for the methods whose second execution is harmless. Their calls are also repeated if the
+  /// connection ends while the outcome is unknown, as when the server restarts. It runs on the endpoint's
+  /// thread.
+  MethodPredicate is_idempotent = nullptr;
 };
 
 /// Throws Error if a value is out of range.
 void validate_options(const RetryOptions& options);
 
 /// Returns a session that submits its calls to `session`, and repeats one only after Execution::kNotExecuted
-/// with a transient status. So the handler still runs at most once. All attempts share the call's deadline.
-/// After a redirect, that call and later ones go to the new address, unless `session` is pinned.
+/// with a transient status. So the handler still runs at most once, unless `is_idempotent` allows more.
+/// All attempts share the call's deadline. After a redirect, that call and later ones go to the new address,
+/// unless `session` is pinned.
 ///
 /// A call completes with the result of its last attempt or, if that is unknown, with its resolution: at the
 /// latest `resolution_timeout` after the deadline. Cancelling or closing ends the backoff and that wait.

@@ -83,6 +83,7 @@ struct alignas(64) RetriedCall {
     attempt_id.store(0, std::memory_order_relaxed);
     attempt_count = 0;
     abort_status = Status::kOk;
+    may_have_run = false;
     if (!std::exchange(needs_reset, false)) return;
     large_request = {};
     options.on_resolution = nullptr;
@@ -108,6 +109,8 @@ struct alignas(64) RetriedCall {
   std::uint32_t attempt_count = 0;
   bool is_in_backoff = false;
   bool is_timed = false;
+  /// An earlier attempt of an idempotent method has an unknown outcome.
+  bool may_have_run = false;
   /// `large_request`, `options.on_resolution` or `result` may be set.
   bool needs_reset = false;
   /// Status::kCancelled or Status::kClosed once the application has ended the call.

@@ -20,6 +20,12 @@ class RetryPolicy {
   /// True if the handler did not run and another attempt may succeed.
   static bool is_retryable(const CallResult& result);
 
+  /// True if a call to `method` may be repeated although `resolution` leaves its outcome unknown.
+  bool is_repeatable(MethodId method, const CallResult& resolution) const {
+    return (resolution.status == Status::kSessionReset || resolution.status == Status::kServerRestarted) &&
+           options_.is_idempotent != nullptr && options_.is_idempotent(method);
+  }
+
   /// Thread-safe, unlike the members below.
   void record_call() { budget_->record_call(); }
   /// False if the call must end.

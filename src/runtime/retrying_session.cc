@@ -219,17 +219,30 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       completion.timing = resolution.get_completion().timing;
       return complete_call(*call, completion);
     }
-    // A later poll orders this after the callback, and after the return of a blocking call.
-    const auto report_resolution = [call,
-                                    resolution = add_earlier_attempts(*call, resolution.get_completion())] {
-      call->options.on_resolution(resolution);
-    };
-    const bool must_report = call->options.on_resolution && !post_continuation(report_resolution);
-    if (call->callback) {
-      EventLoop::get_current().get_context().run_callback(
-          [&] { complete_call(*call, call->result->get_completion()); });
+    if (call->callback && call->abort_status == Status::kOk &&
+        policy_.is_repeatable(call->method, resolution)) {
+      cancel_timer(*call);
+      call->may_have_run = true;
+      Completion completion = resolution.get_completion();
+      completion.execution = Execution::kNotExecuted;  // For the retry. complete_call reports kUnknown.
+      return handle_result(call, CallResult(completion));
     }
-    if (must_report) report_resolution();
+    report_resolution(call, resolution.get_completion(),
+                      call->callback ? &call->result->get_completion() : nullptr);
+  }
+
+  /// Completes the call with `completion` first, unless that is null.
+  void report_resolution(const CallPointer& call, Completion resolution, const Completion* completion) {
+    if (call->may_have_run && resolution.execution == Execution::kNotExecuted)
+      resolution.execution = Execution::kUnknown;
+    // A later poll orders this after the callback, and after the return of a blocking call.
+    const auto run_callback = [call, result = add_earlier_attempts(*call, resolution)] {
+      call->options.on_resolution(result);
+    };
+    const bool must_report = call->options.on_resolution && !post_continuation(run_callback);
+    if (completion != nullptr)
+      EventLoop::get_current().get_context().run_callback([&] { complete_call(*call, *completion); });
+    if (must_report) run_callback();
   }
 
   bool begin_backoff(RetriedCall& call) {
@@ -318,6 +331,11 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   }
 
   void complete_call(RetriedCall& call, const Completion& completion) {
+    if (call.may_have_run && completion.execution == Execution::kNotExecuted) [[unlikely]] {
+      Completion unknown = completion;
+      unknown.execution = Execution::kUnknown;
+      return report_resolution(CallPointer(&call), unknown, &unknown);
+    }
     if (call.is_timed) [[unlikely]]
       return invoke_callback(call, add_earlier_attempts(call, completion).get_completion());
     invoke_callback(call, completion);
