@@ -57,5 +57,7 @@ bool run_path_benchmarks(const Settings& settings);
 bool run_fan_out_benchmark(const Settings& settings);
 /// Open-loop calls through the promotion of a standby.
 bool run_promotion_benchmark(const Settings& settings);
+/// Open-loop calls through a gateway, of whose backends one stops. The results are of the calls to the other.
+bool run_dead_backend_benchmark(const Settings& settings);
 
 }  // namespace api_bench

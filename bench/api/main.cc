@@ -43,8 +43,14 @@ int main(int argc, char** argv) try {
                           "Calls per second in total");
   ledger::add_number_flag(promotion, "--loss", settings.loss, 0, 0.5,
                           "Share of lost datagrams in each direction");
+
+  CLI::App& dead_backend =
+      *app.add_subcommand("dead-backend", "Open-loop calls through a gateway with a backend that stops");
+  ledger::add_number_flag(dead_backend, "--rate", settings.calls_per_second, 1000, 1e7,
+                          "Calls per second in total");
   CLI11_PARSE(app, argc, argv);
 
+  if (dead_backend) return api_bench::run_dead_backend_benchmark(settings) ? 0 : 1;
   if (promotion) return api_bench::run_promotion_benchmark(settings) ? 0 : 1;
   return (fan_out ? api_bench::run_fan_out_benchmark(settings) : api_bench::run_path_benchmarks(settings))
              ? 0

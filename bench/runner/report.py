@@ -75,6 +75,7 @@ COLUMNS = {
     "p999_us": Column("p99.9", format_microseconds),
     "failure_fraction": Column("failed", format_percentage),
     "timeout_count": Column("timeouts"),
+    "outage_p99_ratio": Column("p99 / p99 before", format_ratio),
     "error_count": Column("errors"),
     "bulk_bits_per_second": Column("bulk bit/s", higher_is_better=True),
     "bulk_p50_us": Column("bulk p50", format_microseconds),

@@ -7,6 +7,7 @@ from ..report import Table
 from . import (
     bulk,
     coexistence,
+    dead_backend,
     dense,
     encryption,
     failover,
@@ -54,6 +55,7 @@ SCENARIOS: dict[str, Mapping[str, Callable[[Benchmark], Table]]] = {
         stream,
         overload,
         failover,
+        dead_backend,
         recovery,
         replicated,
         takeover,
