@@ -8,7 +8,7 @@
 
 **Fix.** That condition is deleted.
 
-**Open again.** That condition had also let sessions of one call each leave a dropped flow to a single address, which fails in 5f3382d too: `KnownIssueShortTimeoutTest.SessionsPerCallToASingleAddressLeaveADroppedFlow`.
+**Open again,** until [handshakes outlasted their calls](failing-peers.md). That condition had also let sessions of one call each leave a dropped flow to a single address, which fails in 5f3382d too: `ShortTimeoutTest.SessionsPerCallToASingleAddressLeaveADroppedFlow`.
 Keeping only peers without a learned name was not tried.
 
 **Test.** `VerificationTest.SessionAfterAWrongServiceStartsAnew`.

@@ -1,0 +1,45 @@
+# One model of failing servers
+
+**Problem.** Model testers found two stalls with default options. One stopped backend behind a gateway raised the p50 of the calls to the healthy one from
+0.1 to 487 ms, because its calls waited for their deadlines in the 1,024 slots of the gateway's callers. And a failover at 200,000 calls/s took 1.5 s, because the calls on the dead
+server held the slots that its successor needed.
+
+## Slots on each server
+
+A session counts its slots and credits for each server incarnation. The counters of the server that takes new calls stay in the session, and a handshake with another one
+exchanges them, so a small call pays one comparison. A handshake now also starts without a free slot.
+
+That deleted the three timers that ended a silent connection for its slots (1.5 s, 40 ms and 500 ms), and the tracking of waits for credits. Calls on a paused server now get
+their responses after a failover, and heavy loss no longer ends calls as `session_reset`.
+
+| Option | Why not |
+|---|---|
+| A whole session object for each server | Cancellation, queues and reference counts would each need a way back to the handle. Not built. |
+| Stop counting the old server's calls | A session that returns to that server could exceed its slots there. Not built. |
+
+**Cost.** Calls behind a blocked inline handler keep their slots until it returns, and can block their session. They used to end after 1.5 s.
+
+## Down servers
+
+A server is down once the connection for new calls has been silent for `failure_timeout`, and the route search has no answer either. Without the second condition, calls would fail
+just before another address or source port answers. The state lasts only while a connection probes, so a client with one call a minute never acts on an old verdict.
+
+- **Refusing inside `call` failed.** A loop that polls only while its call is open never polled again, and saw no return of the server for 20 s. In virtual time, a closed loop never ended.
+  Such calls now complete after 1 ms.
+- **A saturated server can count as down.** In a simulation of 1,080 closed-loop clients, a queue of 100 ms and 1% loss, calls were refused that used to wait. That was not traced.
+- The backoff that follows a server's queueing delay is capped by `failure_timeout`, instead of 1 s.
+- A handshake continues without calls for 1 s, also to a single address. Calls with short timeouts thus leave a dropped flow.
+
+**A wrong guess.** All four known seeds of `NoTransferFailsShortlyAfterHeavyLoss` passed with slots on each server, which looked like a fix. Of 800 fresh seeds, 5 failed, as many as before.
+
+## Size of the core
+
+| | Lines | `Duration` constants | Uses of `is_silent()` |
+|---|---|---|---|
+| Before | 18,979 | 114 | 25 |
+| `ClientConnection` split by job | 19,340 | 114 | |
+| Slots on each server | 19,295 | 111 | |
+| Down servers | 19,438 | 112 | 18 |
+
+The core grew. Probes still have three backoffs: for loss, for the server's queue and for the number of silent servers. A connection still retires when its server answers route probes but not its packets,
+because its calls would otherwise stay on a blocked thread. And hung handlers still end a connection for its slots after twice `give_up_timeout`.
