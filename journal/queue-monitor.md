@@ -41,6 +41,9 @@ rates fit its throughput, and the rest yield. A request that never sent its last
 Three exceptions each repair a test. A connection that holds most of the backlog is left to its client, or its high-priority calls and the small calls of its method are refused.
 Nothing yields if the selected transfers need under a quarter of the link, as those without a deadline do. A transfer in the first quarter of its timeout does not yield, or slow clients stop a fast one.
 
+With six samples of the throughput per timeout, the burst finished 7 transfers instead of 8 on 5 of 60 runs, against none before. Rate margins of 1.08 to 1.3 did not help.
+With eight samples the selection starts earlier, and 1 of 80 runs misses. That also raised the goodput of `transfer-load` in the last table from 23 to 24 of 24.
+
 ## Late outcomes
 
 Responses of deferred calls now predict the response size, their loss is measured from the server's packet numbers, and a round includes the handler's time. On `late-responses`, seeds 1 to 40, the scenarios

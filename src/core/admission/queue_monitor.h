@@ -44,12 +44,13 @@ class QueueMonitor {
   void record_wait(Duration wait, TimePoint now) {
     if (late_timeout_ == Duration::zero()) [[likely]]
       return;
-    if (is_expired(now)) {
+    const bool is_long = wait > late_timeout_ / (2 * kMaxWaitDivisor);
+    const bool is_held =
+        is_confirmed_ && now - backlog_time_ <= std::max(late_timeout_ / 8, kMinHoldDuration);
+    if (is_expired(now) || (!is_long && !is_held)) {
       *this = {};
-    } else if (wait > late_timeout_ / (2 * kMaxWaitDivisor)) {
+    } else if (is_long) {
       record_backlog(now);
-    } else if (!is_confirmed_ || now - backlog_time_ > std::max(late_timeout_ / 8, kMinHoldDuration)) {
-      *this = {};
     }
   }
   /// Calls wait until `time`: in the queue, or in a client that was refused.

@@ -49,7 +49,7 @@ class ThroughputMeter {
   }
 
  private:
-  static constexpr int kSamplesPerTimeout = 6;
+  static constexpr int kSamplesPerTimeout = 8;
   static constexpr double kUnknownThroughput = std::numeric_limits<double>::infinity();
 
   Duration get_sample_duration() const { return median_timeout_ / kSamplesPerTimeout; }
