@@ -97,6 +97,26 @@ TEST_F(ShardedResolutionTest, LargeCallSurvivesCrashAtEveryStage) {
   EXPECT_GE(interrupted_count, 5U);
 }
 
+// The watermark passes a large request while it arrives, long before the client has its outcome.
+TEST_F(ShardedResolutionTest, LargeRequestWhoseRefusalWasLostIsResolvedAsNotExecuted) {
+  std::size_t fragment_count = 0;
+  simulation_.set_send_filter([&](const crpc::testing::Datagram& datagram) {
+    const bool is_fragment = datagram.source.ip == client_.get_address().ip && datagram.bytes.size() > 1000;
+    return is_fragment && ++fragment_count > 1 ? crpc::testing::Verdict::kDrop
+                                               : crpc::testing::Verdict::kForward;
+  });
+  const TrackedCall& large_call = submit_command(session_, {}, 4000);
+  simulation_.run_for(50us);
+  simulation_.partition_one_way(get_primary(), client_);
+  session_.cancel(large_call.id);
+  expect_failure(large_call.result, Status::kCancelled, Execution::kUnknown);
+  const TrackedCall& later_call = submit_unanswered_command();
+  get_primary().crash();
+  expect_success(later_call);
+  expect_failure(large_call.resolution, Status::kCancelled, Execution::kNotExecuted);
+  simulation_.set_send_filter({});
+}
+
 TEST_F(ShardedResolutionTest, ResultsBeyondOneMessageAreResolvedInParts) {
   simulation_.partition_one_way(get_primary(), client_);
   const std::size_t first_index = calls_.size();

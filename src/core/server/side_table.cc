@@ -19,7 +19,8 @@ SideTable::EntrySet::iterator SideTable::find_first_from(std::uint64_t sequence)
 std::uint64_t SideTable::find_first_holdable(Range sequences) {
   for (auto next = find_first_from(sequences.begin); next != entries_.end() && next->sequence < sequences.end;
        ++next) {
-    if (next->was_held || next->request) return next->sequence;
+    // A refusal counts too: its client would otherwise be told that the outcome is forgotten.
+    if (next->was_held || next->running_call == nullptr) return next->sequence;
   }
   return sequences.end;
 }

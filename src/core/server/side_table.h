@@ -56,7 +56,8 @@ class SideTable {
     const auto position = find_first_from(sequence);
     return position != entries_.end() && position->sequence == sequence ? &*position : nullptr;
   }
-  /// Returns the first of `sequences` whose call was held or has yet to run, or else their end.
+  /// Returns the first of `sequences` that has an entry, other than of a running call that was not held, or
+  /// else their end.
   std::uint64_t find_first_holdable(Range sequences);
   SideEntry& create_entry(std::uint64_t sequence, ServerMemory& memory);
   /// Frees the finished calls of `sequences`.
