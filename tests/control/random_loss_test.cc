@@ -330,7 +330,7 @@ TEST(HeavyLoss, AckAfterALostReplyIsNoQueueInTheServer) {
 
 // About one seed in 300 shows this, and fails TransfersBesideManySparseClientsRecoverAtOnce.
 TEST(KnownIssue, NoTransferFailsShortlyAfterHeavyLoss) {
-  const int failure_count = count_failures_after_heavy_loss(25us, /*seed=*/2111);
+  const int failure_count = count_failures_after_heavy_loss(25us, /*seed=*/17);
   ASSERT_LT(failure_count, 30);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
