@@ -9,7 +9,8 @@ def expect_session_test_failure(name: str, test_name: str, original: str, replac
 
 
 SHARDED_MUTATIONS = [
-    expect_violation("repeat-without-resolution", "was applied again",
+    # The checker first meets the earlier effect, whose result the caller did not get.
+    expect_violation("repeat-without-resolution", "but the history gives",
                      "retained_calls_.add_unresolved_call(connection_id, call);",
                      "if (!call.is_completed) return retained_calls_.add_repeated_call(call);"
                      "retained_calls_.add_unresolved_call(connection_id, call);"),

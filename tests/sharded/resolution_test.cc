@@ -41,7 +41,7 @@ class ShardedResolutionTest : public ShardedTest {
 };
 
 TEST_F(ShardedResolutionTest, CommittedCallGetsItsResultFromTheNewPrimary) {
-  const TrackedCall& call = submit_unanswered_command();
+  const TrackedCall& call = submit_unanswered_command({.timeout = 100ms});
   get_primary().crash();
   expect_success(call);
   EXPECT_EQ(client_.get_endpoint().get_statistics().calls_retried, 0U);
