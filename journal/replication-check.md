@@ -14,7 +14,7 @@ simulators had passed millions of seeds by then. The question was what they do n
 | [Operations](../docs/cluster-operations.md) | `transfer`, `replace`, drains and key rotations fail no call. `recover` states its loss first. Only operators' keys may do these. |
 | [Payments](../examples/payments/README.md) | Each debit gets one credit, whichever process crashes. `import` refuses an incomplete set of journals. |
 
-The credit limit, throughput under loss and the gap at peak load were not checked: the machine had a load average of 70 to 180 on 32 cores.
+The credit limit, throughput under loss and the gap at peak load were not checked: the machine had a load average of 50 to 180 on 32 cores.
 
 ## Method
 
@@ -50,6 +50,7 @@ All were found by a model tester.
 | **One query of 100 ms caused 113 takeovers in 8.8 s.** | The log thread sent no heartbeat meanwhile, and the client repeated the query on each new primary. | Heartbeats continue. The query takes 104 ms, without a takeover. |
 | **Commands of 200 us collapsed the shard.** At 2.7 times its capacity, 3% of the calls succeeded and 20% were `unknown`; at 0.7 times, 28% and 61%. With 1 ms, the gap was 6.6 s, and the status advised `recover`. | Entries were bounded by bytes, not by time. The benchmarks' commands take nanoseconds. | A bound on time, which its author had begun. Then 33% and 0.03%; 92% and none, with a pause of 0.5 s; no takeover. |
 | **Three simultaneous drains waited for their whole 60 s, and then exited together,** in 1 of 11 tries. Without disks that erases the shard. | The primary permitted its successor to leave during the handover. That one could hand over only to a staying member, and no other could leave first. | It may hand over to one that waits to stop. `SuccessorThatMayLeaveHandsOverAlthoughAllMembersAreStopping` |
+| **A primary whose disk hung let a backup drain,** and then committed nothing until the hang ended, 4 s later. | It counted itself as current, and handed over only after 256 MiB. | It hands over after 40 election timeouts, and a drain waits for the others' disks. No gap of 100 ms. |
 | With a client's key, `crpc cluster status` showed serving shards as `down`, and exited with 0. | A denial counted as silence. | An error. `StatusWithARejectedKeyReportsNoOutage` |
 | It gave no reason for a replica that was started with another store. | It printed only those of failed replicas. | `StatusExplainsAReplicaWithAnotherStore` |
 | With a lost or restored store, no takeover works, yet no metric changed. | `store_errors` counts only failed requests. | `has_store_error`. `MetricShowsThatALostStorePreventsTakeovers` |
@@ -77,6 +78,7 @@ Nothing stopped a newcomer: the service and the C, Go and Python clients built a
 | Fault runs 2 and 3, memory | 66, 75 | 758,106; 764,149 | Clean |
 | Fault run 4, disks, commands of 50 us | 41 | 768,276 | Clean; the slow cold start |
 | Fault run 5, disks | 30 | 760,120 | Clean, but **the drains stalled** |
+| Fault runs 6 and 7, of 150 s, disks and memory | 104, 93 | 1,142,832; 1,128,939 | Clean |
 | Simultaneous drains only, before their fix | 47 | 309,182 | Clean. It did not reproduce the stall; the scripted test does |
 | Planned changes only, disks and memory | 76, 75 | 467,073; 462,918 | Clean; no call with a timeout of 1 s or more failed |
 | `crpc-ledger` at 1% loss, disks and memory | 42, 37 | 899,965; 900,010 | Linearizable; 574,311 and 591,833 updates, as on all replicas |
@@ -92,9 +94,31 @@ Nothing stopped a newcomer: the service and the C, Go and Python clients built a
 | Wrong key order; a diverging primary; two pending moves; etcd down during a drain; all replicas moved | 5 runs | 87,242 | Clean |
 | 300 MB of state, with faults during copies; commands of up to 7 MB | 2 runs | 184,470 | Clean |
 | A client paused for 90 s, and one killed; partitions of 75 and 70 s | 2 runs | 353,317 | Clean; the shard served 0.1 s after its partition |
+| Rolling changes of `election_timeout`, `listen` and from memory to disks | 13 | 57,016 | Clean; no call failed |
+| `fdatasync` hangs on the primary, then on a backup, each with a drain | 2 | 41,364 | Clean, but **stalled** |
+| A client paused beyond a `resolution_timeout` of 1 s | 3 | 173,909 | 108 calls stayed `unknown`, as documented; no false outcome |
 | Slow commands and queries, before and after their fixes | 8 runs | 682,167 | Clean, but the first four **stalled** |
 
 Single calls with a wrong shard count, service or method, with oversized commands and results, and with exceptions each got the documented error.
 
 With the record rewritten every 100 ms, 1 of 220,000 seeds of `crpc-simulate-consensus` failed, for liveness. A delayed change of members had landed on a restored store, so the one
 `recover` of the simulated operator compared an old record and did nothing. The tool exits with 3 then, and can be repeated.
+
+## The repetition
+
+After the last of these fixes, the check ran again on commit 455d13f, with new seeds. No run had a violation, and no drain timed out.
+
+| Run | Faults | Calls | Result |
+|---|---|---|---|
+| Fault runs of 120 s, disks and memory | 90, 97 | 925,149; 905,731 | Clean; no call was over 11 ms late |
+| Planned changes only | 54 | 314,707 | Clean; no call with a timeout of 1 s or more failed |
+| `crpc-ledger`, disks | 40 | 899,964 | Linearizable; 563,049 updates, as on all replicas |
+| Payments | 23 | 17,600 transfers | Both totals exact |
+| Go, Python and C clients | 12 | 148,922 | Clean |
+| Mistakes with stores, with directories, and two lost replicas | 3 runs | 315,277 | Clean |
+| Rolling changes of options; hung disks | 2 runs | 96,939 | Clean; the longest gap was 103 ms |
+| Commands of 200 us at 2.7 times the capacity; slow queries | 2 runs | 215,978 | Clean; 29% succeeded, and 0.4% were `unknown` |
+| Three old directories | 1 | not checked | Refused until `recover` |
+
+In the fault runs, a shard went over 200 ms without a success only while it had no majority, no store for a takeover or no path to its clients, or ran a long operation. When an etcd member
+died together with the primary, the longest gap was 1.1 s, about etcd's default election timeout.
