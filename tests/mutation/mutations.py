@@ -31,8 +31,8 @@ MUTATIONS = [
     Mutation("ack-before-answer", "ack", "connection_->side_table.unreported_entries.empty()", "true"),
     Mutation("ack-before-held-answer", "ack", "return !empty() && entries_.front().call_count == 0;",
              "return !empty();"),
-    Mutation("acknowledgement-at-pending", "acknowledgement", "next->was_held || next->request",
-             "next->request != nullptr"),
+    Mutation("acknowledgement-at-pending", "acknowledgement",
+             "next->was_held || next->running_call == nullptr", "next->running_call == nullptr"),
     # Slots and credits.
     Mutation("leaked-credit", "leak", "if (call.transfer) transfers_.release_credits(call);", ""),
     Mutation("ignored-credit-limit", "credits",
