@@ -76,3 +76,20 @@ by mistake: the test was meant to measure 1 ms between replicas, and changed the
 
 The core still has this bug, for snapshots and for all other transfers. In virtual time, 10 KB requests at 100 MB/s fall to 31, 12 and 6 MB/s when a round trip of 20 us grows to 220, 520 and 1,020 us.
 They recover after 5.2 to 9.9 s, in five runs each at different ages of the connection: the base RTT is the minimum of the last two periods of 5 s.
+
+## A backup that catches up slowly
+
+One of 20,000 seeds of the replication simulation ended with a backup that had lagged for 580 ms without any fault. That seed passed after unrelated changes. A scan of 2,000 traces for backups that are
+not ready after the last fault found another, of 421 ms. Both have a round trip of 2 ms and 3% loss; only the second was traced.
+
+The first guess, the slow transfers above, was wrong. The primary's new connection read a share of 0.02 from the backup's load report, lost a datagram, and fell below one datagram per round trip.
+It then joined two consecutive RTT probes of about 300 ms, in which a window does not grow. The bug is open.
+
+In a reproducer without replication, 500 calls of 1,200 bytes follow a second in which 50 other clients lose 90% of their datagrams. Times to finish them, over 30 seeds:
+
+| Version | Median | Worst |
+|---|---|---|
+| As it is | 130 ms | 990 ms |
+| Without RTT probes, as a diagnosis | 80 ms | 170 ms |
+
+Neither heavy loss on the sender's own path nor a single other lossy client reproduced it.
