@@ -79,5 +79,7 @@ The differences are within the noise. The clients' own queues shed most of the e
   **That is not the whole cause:** in another schedule one client still waited for 296 ms, with a window of one datagram and nothing in flight. A sparse flow that has lost packets counts as cwnd-limited even when it is idle, which is the suspect.
 - **A shard that needed an operator after graceful stops during its creation,** in four of 12,500 seeds. A process could leave after it had agreed to become a first member.
 - **A member that stopped gracefully just after another had crashed,** in two of 25,000 seeds. Its permit rested on acknowledgements from before the crash.
+- **An `unknown` resolution of a call that never ran,** in one of 22,000 seeds. The server refused a large request that the watermark had passed, and the refusal was lost. The acknowledged sequence skipped that entry, so
+  the log took the outcome for delivered. It now waits for the release of every finished entry.
 - **Not traced, once each:** a client that completed no handshake for 1.4 s after a pause, and a new backup that received only a few entries per 10 ms after a period of loss.
 - **A wrong expectation:** a shard with one erased disk does not survive a crash of the other two processes, although their disks are intact. A cold start needs all three directories, so the schedule now counts that as a second fault.
