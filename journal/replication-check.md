@@ -122,3 +122,7 @@ After the last of these fixes, the check ran again on commit 455d13f, with new s
 
 In the fault runs, a shard went over 200 ms without a success only while it had no majority, no store for a takeover or no path to its clients, or ran a long operation. When an etcd member
 died together with the primary, the longest gap was 1.1 s, about etcd's default election timeout.
+
+A change that fails calls to silent servers landed next, so the check ran a third time, on ee4efbf. Two fault runs of 80 s had 60 and 57 faults, and 628,319 and 609,076 calls.
+`crpc-ledger` had 37 faults and 900,061 calls, and payments 22 faults and 19,600 transfers. None had a violation. The longest gap with an etcd member's death was 1.6 s.
+One cold start took 2 s, and one rolling restart had three gaps of 275 to 416 ms. The restarted replicas had several commands of 400 ms to apply again, which is the probable cause; it was not traced.
