@@ -174,13 +174,17 @@ class HandshakeStormTest : public FloodTest {
  public:
   static constexpr std::uint32_t kConnectionCount = 3000;
 
-  HandshakeStormTest() {
-    start_nodes({.hardware = {.cpu_per_datagram = 4us}});
+  explicit HandshakeStormTest(std::size_t thread_count = 1) {
+    start_nodes({.thread_count = thread_count, .hardware = {.cpu_per_datagram = 4us}});
     connect_session();
-    drop_filter = [this, ids = std::set<std::uint64_t>()](const RecordedDatagram& datagram) mutable {
-      if (datagram.get_type() == DatagramType::kWelcome &&
-          ids.insert(parse_control<detail::Welcome>(datagram).connection_id).second)
-        server->consume_cpu_time(150us, 0);
+    drop_filter = [this, thread_count,
+                   ids = std::set<std::uint64_t>()](const RecordedDatagram& datagram) mutable {
+      if (datagram.get_type() != DatagramType::kWelcome ||
+          !ids.insert(parse_control<detail::Welcome>(datagram).connection_id).second)
+        return false;
+      for (std::size_t index = 0; index < thread_count; ++index) {
+        if (&server->get_endpoint(index) == Endpoint::get_current()) server->consume_cpu_time(150us, index);
+      }
       return false;
     };
     for (std::uint32_t index = 0; index < kConnectionCount; ++index) {
@@ -210,6 +214,21 @@ TEST_F(HandshakeStormTest, ConnectedClientIsServedWhileThousandsConnect) {
   }
   EXPECT_EQ(success_count, kConnectionCount);
   EXPECT_EQ(count_key_exchanges(), kConnectionCount + 1);
+}
+
+class MultiThreadedHandshakeStormTest : public HandshakeStormTest {
+ public:
+  MultiThreadedHandshakeStormTest() : HandshakeStormTest(2) {}
+};
+
+TEST_F(MultiThreadedHandshakeStormTest, KeyExchangesCauseNoBacklogInTheSockets) {
+  for (std::size_t index = 0; index < kConnectionCount; ++index) submit_storm_call(index, 3s);
+  const TimePoint end_time = simulation.get_time() + 3s;
+  while (success_count < kConnectionCount && simulation.get_time() < end_time) {
+    ASSERT_THAT(run_call(kEcho, "a", {.timeout = 40ms}), HasResponse("a"));
+    simulation.run_for(1ms);
+  }
+  EXPECT_EQ(success_count, kConnectionCount);
 }
 
 using KnownIssueHandshakeStormTest = HandshakeStormTest;

@@ -13,8 +13,6 @@ constexpr std::chrono::milliseconds kRetryTokenLifetime{4000};
 static_assert(kRetryTokenLifetime < ConnectionTable::kUnconfirmedTimeout);
 /// About 10 ms of key exchanges.
 constexpr std::size_t kMaxQueuedHellos = 64;
-/// A longer measurement includes a pause of the thread.
-constexpr Duration kMaxExchangeDuration = std::chrono::milliseconds(1);
 constexpr std::size_t kMaxAttemptExpiriesPerPoll = 32;
 
 bool is_connection_request(const Hello& hello) {
@@ -165,12 +163,15 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
   attempts_[id] = {};
 }
 
-// While datagrams wait, they get twice as much time as the key exchanges.
+// The datagrams that arrived during the previous exchanges go first, so exchanges cannot build up a backlog
+// in the socket. Under load, the sockets of a thread together spend a third of its time on exchanges.
 void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
+  if (receive_horizon < exchange_end_time_) return;
+  const int socket_count = group_ != nullptr ? static_cast<int>(group_->count_home_sockets()) : 1;
   TimePoint now = context_.clock->get_time();
-  const Duration budget = (now - std::max(wait_start_time_, exchange_end_time_)) / 2;
-  if (receive_horizon < exchange_end_time_ && budget < exchange_duration_) return;
+  const Duration budget = (now - std::max(wait_start_time_, exchange_end_time_)) / (3 * socket_count - 1);
   const TimePoint end_time = now + budget;
+  Duration exchange_duration{};
   do {
     const ReceivedHello received = queue_.back();
     queue_.pop_back();
@@ -182,9 +183,8 @@ void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
       expire_attempts(now);
     }
     exchange_end_time_ = context_.clock->get_time();
-    exchange_duration_ =
-        std::min(exchange_end_time_ - std::exchange(now, exchange_end_time_), kMaxExchangeDuration);
-  } while (!queue_.empty() && now + exchange_duration_ <= end_time);
+    exchange_duration = exchange_end_time_ - std::exchange(now, exchange_end_time_);
+  } while (!queue_.empty() && now + exchange_duration <= end_time);
 }
 
 void HandshakeResponder::expire_attempts(TimePoint receive_horizon) {
