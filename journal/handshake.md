@@ -74,10 +74,44 @@ ranges of three alternating runs on an idle machine with 32 cores, against 5dc11
 | 4 | 5dc1139 | 0.25 to 0.31 s | 0.2 s | 8 to 147 ms | none |
 | 4 | Protocol 3 | 2.6 to 3.2 s | 1.3 to 1.9 s | 1.3 s, or failed | in one run, 3,523 of the connected client as `queue_full` |
 
-The longer total is the price of X25519. The connected client's stall with four threads is an open bug, and was not traced on real sockets. In the simulation, the first HELLOs and
-their retransmissions fill the socket. Untried: spreading the first HELLO after a RESET, and counting the time of key exchanges per thread instead of per socket.
+The longer total is the price of X25519. The connected client's stall was a bug, which [the next section](#the-stall-of-connected-clients) traces.
 
 In the same runs, one client with 1,024 calls of 32 bytes in flight made 5.80 to 5.95M calls/s, against 5.45 to 6.30M. With one call in flight the median was 11.6 to 12.7 us, against 11.6 to 13.2 us.
+
+## The stall of connected clients
+
+The storm above was repeated on loopback, with the sockets' queues read from `/proc/net/udp` every 250 ms. Three clients ran in processes of their own, with one connection each:
+one at 100 calls/s with 1,024 slots, one at 10,000 calls/s with 32 slots and a queue of 100,000 calls, and a control at 10,000 calls/s to a second server without a storm.
+
+The stall was in the server's sockets. With four threads, the longest queue grew steadily to 6.5 MB in 2 s, with only 4 drops, and the connected client's latency grew with it to 2.1 s.
+That client started no handshake and lost no connection, and the control's worst call took 10 ms. In a profile of another run, the server spent 63% of its time in libcrypto.
+
+Two rules let key exchanges take that time.
+
+- **Each socket took a third of the elapsed time,** and a thread of a multi-threaded server has four sockets. The exchanges of one socket counted as elapsed time for the others.
+  The simulated storms had one thread, and so one socket. The sockets of a thread now share the third.
+- **Exchanges kept their share however long the backlog was.** A socket now starts none until it has handled the datagrams that arrived during its previous ones.
+  It then runs at most 64, so their share falls as the queue grows.
+
+| Server threads | Version | Runs | Last of the 20,000 calls | Worst call at 100 calls/s | At 10,000 calls/s | The control's |
+|---|---|---|---|---|---|---|
+| 4 | 5dc1139 | 1 | 0.3 s | 75 ms | 258 ms | 7 ms |
+| 4 | Before | 3 | 3.7 to 3.9 s | 1,091 to 1,594 ms | 2,013 to 2,449 ms | 7 to 26 ms |
+| 4 | Both changes | 3 | 2.8 to 3.0 s | 29 to 153 ms | 231 to 495 ms | 6 to 9 ms |
+| 1 | 5dc1139 | 1 | 1.1 s | 382 ms | 931 ms | 10 ms |
+| 1 | Before | 1 | 5.9 s | 898 ms | 1,376 ms | 14 ms |
+| 1 | Both changes | 1 | 6.0 s | 310 ms | 721 ms | 29 ms |
+
+The runs alternated on a busy machine, with a load average of about 155 on 32 cores. No call failed in them. In the simulation of 3,000 connections, the worst call fell from 165 to 17 ms
+with two threads, and from 57 to 39 ms with one.
+
+Each change by itself got one run with four threads. With the second alone, the worst calls took 178 and 990 ms. With the shared third alone, the sockets still overflowed and calls failed,
+but that run overlapped another, and its control took 143 ms. Both together took 273 and 1,544 ms in one earlier run, while the load average tripled.
+
+The first guess was that the client at 10,000 calls/s shows the server's queue. It shows more: 32 slots carry that rate only below a round trip of 3.2 ms, and the other calls wait in the client.
+In one run its worst call took 604 ms, while that of the client at 100 calls/s took 52 ms. The `queue_full` failures above come from that queue in the client.
+
+What remains is the first burst of probes and HELLOs, which shares the sockets with calls, as it did in protocol 2. Spreading the first HELLO after a RESET is untried.
 
 ## The size of a HELLO
 
