@@ -30,6 +30,20 @@ just before another address or source port answers. The state lasts only while a
 - The backoff that follows a server's queueing delay is capped by `failure_timeout`, instead of 1 s.
 - A handshake continues without calls for 1 s, also to a single address. Calls with short timeouts thus leave a dropped flow.
 
+**After heavy loss,** 111 of 900 seeds of `TransfersBesideManySparseClientsRecoverAtOnce` failed at first. The loss looked like a queue in the server, so probes were 300 ms apart,
+and the server was declared down on the evidence of a probe from before the loss ended.
+
+| Change | Result |
+|---|---|
+| No backoff for that queue while the server is down | 4 of 215 fresh seeds fail |
+| No such backoff beyond `failure_timeout` of silence | 3 of 200 fail, and `RetryStorm.EndsAfterPause` never recovers |
+| **Chosen:** waiting calls cancel that backoff, and fail only after one more probe | 0 of 200 fail, and 7 of those 111 |
+
+**Measured.** With a stopped backend at 20,000 calls/s, the healthy one's p50 is 0.08 ms and no call fails. A failover at 200,000 calls/s fails 0.26 to 0.30 s of the load, instead of 1.45 s.
+
+`crpc-bench-api dead-backend --seconds 4` misses its target. From 300 ms after the stop, the healthy backend's p99 is 3.8 to 17.5 ms in three runs, against 0.3 ms before the stop in two of them, and 0 to 581 calls fail.
+Without down servers it is 900 ms, and 132,000 fail. The probable cause is that detection takes somewhat over 300 ms, and a backlog then drains.
+
 **A wrong guess.** All four known seeds of `NoTransferFailsShortlyAfterHeavyLoss` passed with slots on each server, which looked like a fix. Of 800 fresh seeds, 5 failed, as many as before.
 
 ## Size of the core

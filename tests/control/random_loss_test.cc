@@ -328,9 +328,9 @@ TEST(HeavyLoss, AckAfterALostReplyIsNoQueueInTheServer) {
     EXPECT_EQ(count_failures_after_heavy_loss(25us, seed), 0) << seed;
 }
 
-// About one seed in 300 shows this, and fails TransfersBesideManySparseClientsRecoverAtOnce.
+// Under 1% of the seeds show this, and fail TransfersBesideManySparseClientsRecoverAtOnce.
 TEST(KnownIssue, NoTransferFailsShortlyAfterHeavyLoss) {
-  const int failure_count = count_failures_after_heavy_loss(25us, /*seed=*/17);
+  const int failure_count = count_failures_after_heavy_loss(25us, /*seed=*/31);
   ASSERT_LT(failure_count, 30);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }

@@ -396,6 +396,12 @@ void ClientConnection::detect_down_server(Duration silence_duration, TimePoint n
   if (peer_.connection != this || peer_.resolver || silence_duration < failure_timeout ||
       !peer_.routes.is_search_unanswered())
     return;
+  // After a long answer delay the latest probe may be old. Calls fail only once a prompt one is unanswered
+  // too.
+  if (peer_.answer_delay.is_long()) {
+    if (peer_.queued_count > 0 || (link_ && link_->exchange.get_unsent_count() > 0)) peer_.answer_delay = {};
+    return;
+  }
   const auto cause = context_.path_errors.find_cause(get_route().address, now);
   if (!peer_.health.mark_down(describe_silence(cause, SilenceEffect::kServerDown))) return;
   for (ClientConnection* connection : peer_.connections) {
