@@ -26,7 +26,7 @@ just before another address or source port answers. The state lasts only while a
 
 - **Refusing inside `call` failed.** A loop that polls only while its call is open never polled again, and saw no return of the server for 20 s. In virtual time, a closed loop never ended.
   Such calls now complete after 1 ms.
-- **A saturated server can count as down.** In a simulation of 1,080 closed-loop clients, a queue of 100 ms and 1% loss, calls were refused that used to wait. That was not traced.
+- **A saturated server can count as down.** In a simulation of 1,080 closed-loop clients, a queue of 100 ms and 1% loss, calls were refused that used to wait: 10 to 22 of about 7,500 without `wait_for_ready`, on seeds 1 to 8. That was not traced.
 - The backoff that follows a server's queueing delay is capped by `failure_timeout`, instead of 1 s.
 - A handshake continues without calls for 1 s, also to a single address. Calls with short timeouts thus leave a dropped flow.
 

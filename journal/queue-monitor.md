@@ -83,3 +83,11 @@ Seeds 770001 to 770030, which no tuning used. All 14 families together meet thei
 `workers` does not tell the variants apart: the pool's refusal of late calls suffices there.
 
 Still open: at eight times the capacity, a queue in the application grows for 1.5 timeouts before the first refusal, and then serves late calls for about ten. A prediction would refuse feasible load steps.
+With 100 clients and a timeout of 100 ms, no call succeeds from 0.2 to 1.2 s after the onset (seeds 1 to 3).
+
+Two regular tests pass with their default seed, but not with all others. Their causes are not traced.
+
+| Test | Seeds that miss | Result |
+|---|---|---|
+| `WithheldCallsSucceedAgainAfterASpike` | 9 of 80 | 34 to 136 of about 3,000 calls fail; the limit is 30 |
+| `OneBurstFinishesMostOfWhatFits` | 2 of 80 with requests, none with responses | 7 transfers finish; the limit is 8, and 14 fit |

@@ -81,5 +81,8 @@ The differences are within the noise. The clients' own queues shed most of the e
 - **A member that stopped gracefully just after another had crashed,** in two of 25,000 seeds. Its permit rested on acknowledgements from before the crash.
 - **An `unknown` resolution of a call that never ran,** in one of 22,000 seeds. The server refused a large request that the watermark had passed, and the refusal was lost. The acknowledged sequence skipped that entry, so
   the log took the outcome for delivered. It now waits for the release of every finished entry.
-- **Not traced, once each:** a client that completed no handshake for 1.4 s after a pause, and a new backup that received only a few entries per 10 ms after a period of loss.
+- **A client that completed no handshake for 1.4 s after a pause,** once. That seed now passes. The probable cause: a RESET that waited in the paused client's socket
+  counts as delay in the server, and spaces the later HELLOs. After a pause of 1.2 s and a partition, the first call succeeded up to 271 ms after the partition's end, against 36 ms without that pause.
+  Since [waiting calls cancel that backoff](failing-peers.md#down-servers), it takes 51 ms.
+- **Not traced, once:** a new backup that received only a few entries per 10 ms after a period of loss.
 - **A wrong expectation:** a shard with one erased disk does not survive a crash of the other two processes, although their disks are intact. A cold start needs all three directories, so the schedule now counts that as a second fault.

@@ -29,16 +29,17 @@ void start_deferring_server(Star& star, Duration handler_time, const HardwareOpt
   star.server = &star.simulation.add_server(register_method, {.hardware = hardware});
 }
 
+void run_spike(Star& star, bool withholds_responses) {
+  start_deferring_server(star, 1ms, kDeepQueue, withholds_responses);
+  star.add_open_loop_clients(40, 3000, kShape);
+  ASSERT_GT(star.measure_goodput(0s, 1s), 2700);
+  star.add_open_loop_clients(40, 3000, kShape);
+  star.simulation.run_for(1s);
+  for (std::size_t index = 40; index < 80; ++index) star.workload.streams[index].stop_calls();
+}
+
 class DeferredCongestion : public ControlTest {
  protected:
-  void run_spike(bool withholds_responses) {
-    start_deferring_server(*this, 1ms, kDeepQueue, withholds_responses);
-    add_open_loop_clients(40, 3000, kShape);
-    ASSERT_GT(measure_goodput(0s, 1s), 2700);
-    add_open_loop_clients(40, 3000, kShape);
-    simulation.run_for(1s);
-    for (std::size_t index = 40; index < 80; ++index) workload.streams[index].stop_calls();
-  }
   void start_incast(bool withholds_responses) {
     start_deferring_server(*this, 200us, kShallowQueue, withholds_responses);
     add_open_loop_clients(300, 80'000, kShape);
@@ -46,9 +47,22 @@ class DeferredCongestion : public ControlTest {
 };
 
 TEST_F(DeferredCongestion, WithheldCallsSucceedAgainAfterASpike) {
-  run_spike(true);
+  run_spike(*this, true);
   EXPECT_GT(measure_goodput(200ms, 1s), 2700);
   EXPECT_LT(count_failures(), 30);
+}
+
+// About one seed in nine exceeds the limit, so the loop stops at the first such seed.
+TEST(KnownIssue, WithheldCallsSucceedAfterASpikeWithEverySeed) {
+  constexpr double kFailureLimit = 30;
+  double failure_count = 0;
+  for (std::uint64_t seed = 1; seed <= 50 && failure_count < kFailureLimit; ++seed) {
+    Star star(/*isolated_endpoints=*/true, seed);
+    run_spike(star, /*withholds_responses=*/true);
+    ASSERT_GT(star.measure_goodput(200ms, 1s), 2700) << "seed " << seed;
+    failure_count = star.count_failures();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(failure_count, kFailureLimit), "failure_count");
 }
 
 TEST_F(DeferredCongestion, WithheldResponsesToManyClientsDoNotOverflowAShallowQueue) {
@@ -58,7 +72,7 @@ TEST_F(DeferredCongestion, WithheldResponsesToManyClientsDoNotOverflowAShallowQu
 }
 
 TEST_F(DeferredCongestion, CallsSucceedAgainAfterASpike) {
-  run_spike(false);
+  run_spike(*this, false);
   EXPECT_GT(measure_goodput(200ms, 1s), 2700);
   EXPECT_LT(count_failures(), 30);
 }

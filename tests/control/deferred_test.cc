@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <memory>
 
 #include "control/control_fixture.h"
@@ -89,6 +91,16 @@ TEST_F(DeferredOverload, ManyClientsAtThreeTimesCapacity) {
   add_open_loop_clients(100, 3000, {.options = {.timeout = 100ms}});
   EXPECT_GT(measure_goodput(3s, 5s), 950);
   EXPECT_LT(compute_unknown_ratio(), 0.01);
+}
+
+using KnownIssueDeferredOverload = DeferredOverload;
+
+// The application's queue grows by seven timeouts per timeout until the first refusal.
+TEST_F(KnownIssueDeferredOverload, GoodputRecoversWithinThreeTimeoutsAtEightTimesCapacity) {
+  add_open_loop_clients(100, 8000, {.options = {.timeout = 100ms}});
+  const double early_goodput = measure_goodput(300ms, 500ms);
+  ASSERT_GT(measure_goodput(1200ms, 500ms), 900);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(early_goodput, 500), "early_goodput");
 }
 
 TEST_F(DeferredOverload, ClientWhoseSlotsLimitItsRate) {

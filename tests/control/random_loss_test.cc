@@ -202,21 +202,43 @@ TEST(KnownIssue, FanOutBesidePendingCallsKeepsItsRateUnderLoss) {
                           "rate under loss");
 }
 
-using SaturatedServerUnderLoss = ControlTest;
+class SaturatedServerUnderLoss : public ControlTest {
+ protected:
+  void start_saturating_clients() {
+    simulation.set_default_link({.faults = {.loss = kStandardLoss.loss, .delay = 550us, .jitter = 1ms}});
+    start_inline_server(2us, {.hardware = {.receive_queue_bytes = std::size_t{16} << 20,
+                                           .cpu_per_batch = 20us,
+                                           .cpu_per_datagram = 50us}});
+    for (int index = 0; index < 1080; ++index) add_client({272, 272, {.timeout = 5s}}).start_closed_loop(12);
+  }
+};
 
 // The server's queue of about 100 ms is empty for a moment during each RTT probe.
 TEST_F(SaturatedServerUnderLoss, ManyClientsSendFewProbes) {
-  simulation.set_default_link({.faults = {.loss = kStandardLoss.loss, .delay = 550us, .jitter = 1ms}});
-  start_inline_server(2us, {.hardware = {.receive_queue_bytes = std::size_t{16} << 20,
-                                         .cpu_per_batch = 20us,
-                                         .cpu_per_datagram = 50us}});
-  for (int index = 0; index < 1080; ++index) add_client({272, 272, {.timeout = 5s}}).start_closed_loop(12);
+  start_saturating_clients();
   simulation.run_for(3s);
   const double first_probe_count = sum_counter(&Statistics::probes_sent);
   // A datagram holds five calls.
   EXPECT_GT(measure_goodput(0s, 4s), kMinRateFraction * 5 * (1s / 80us));
   const double probe_count = sum_counter(&Statistics::probes_sent) - first_probe_count;
   EXPECT_LT(record_value("probe_fraction", probe_count / workload.sum_counts(&CallStream::ok_count)), 0.02);
+}
+
+using KnownIssueSaturatedServerUnderLoss = SaturatedServerUnderLoss;
+
+// Closed loops set wait_for_ready, so each client also makes one call per second without it.
+TEST_F(KnownIssueSaturatedServerUnderLoss, HealthyServerIsNotDeclaredDown) {
+  start_saturating_clients();
+  int unavailable_count = 0;
+  for (Node* client : clients) {
+    CallStream& stream = workload.add_stream(client->open_session(*server), {272, 272, {.timeout = 5s}});
+    stream.result_observer = [&unavailable_count](TimePoint, const CallResult& result) {
+      unavailable_count += result.status == Status::kUnavailable ? 1 : 0;
+    };
+    stream.start_open_loop(*client, 1, workload.random);
+  }
+  ASSERT_GT(measure_goodput(3s, 4s), 40'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unavailable_count, 0), "unavailable_count");
 }
 
 /// Returns the most request datagrams that one burst of 32 calls of 1,000 bytes has in flight at 1% loss.

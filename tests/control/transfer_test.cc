@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/control_fixture.h"
 
 namespace crpc::testing {
@@ -139,9 +141,9 @@ TEST_P(TransferOverload, OneBurstFinishesMostOfWhatFits) {
   EXPECT_LT(compute_unknown_ratio(), 0.6);
 }
 
-// The slowest remaining request is behind schedule, but the others finish early enough to leave it the link.
-TEST(PushOverload, RequestIsNotRefusedIfTheOthersHaveNearlyFinished) {
-  Star star(/*isolated_endpoints=*/true, /*seed=*/14);
+/// Returns the successful calls of 50 simultaneous large requests through kBottleneck.
+double count_request_burst_successes(std::uint64_t seed) {
+  Star star(/*isolated_endpoints=*/true, seed);
   star.start_inline_server(0s, {.hardware = kBottleneck});
   Node& client = star.simulation.add_client({.thread_count = 50, .hardware = kBottleneck});
   for (std::size_t index = 0; index < 50; ++index) {
@@ -150,7 +152,23 @@ TEST(PushOverload, RequestIsNotRefusedIfTheOthersHaveNearlyFinished) {
                     {kMessageBytes, 32})
         .issue_call();
   }
-  EXPECT_GE(star.measure_goodput(0s, 1s), 8);
+  return star.measure_goodput(0s, 1s);
+}
+
+// The slowest remaining request is behind schedule, but the others finish early enough to leave it the link.
+TEST(PushOverload, RequestIsNotRefusedIfTheOthersHaveNearlyFinished) {
+  EXPECT_GE(count_request_burst_successes(/*seed=*/14), 8);
+}
+
+// About one seed in 40 misses the limit. The loop starts at a known one, and searches on if the timing
+// changes.
+TEST(KnownIssue, OneBurstOfRequestsFinishesMostOfWhatFitsWithEverySeed) {
+  constexpr double kMinSuccessCount = 8;
+  double success_count = kMinSuccessCount;
+  for (std::uint64_t seed = 32; seed < 232 && success_count >= kMinSuccessCount; ++seed)
+    success_count = count_request_burst_successes(seed);
+  ASSERT_GE(success_count, 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(success_count, kMinSuccessCount), "success_count");
 }
 
 using PullOverload = TransferOverload;
