@@ -111,6 +111,11 @@ but that run overlapped another, and its control took 143 ms. Both together took
 The first guess was that the client at 10,000 calls/s shows the server's queue. It shows more: 32 slots carry that rate only below a round trip of 3.2 ms, and the other calls wait in the client.
 In one run its worst call took 604 ms, while that of the client at 100 calls/s took 52 ms. The `queue_full` failures above come from that queue in the client.
 
+**The second change went too far.** A server that calls saturate always has a queue, so it admitted only 64 connections per queueing delay. Of 3,000 clients behind
+a queue of 39 ms, `Overtaking.SparesEqualClientsWhoseCostIsInSystemCalls` then counted 466 to 732 probes on 12 seeds, against none before. The first suspect was a change to probes of the same minute;
+reverting each in turn showed otherwise. The rule now applies only behind a backlog of over 50 ms. On a quiet machine, with four threads and three alternating runs, the worst call
+at 100 calls/s took 537 to 797 ms before both changes, 14 to 18 ms with them, and 4 to 19 ms now.
+
 What remains is the first burst of probes and HELLOs, which shares the sockets with calls, as it did in protocol 2. Spreading the first HELLO after a RESET is untried.
 
 ## The size of a HELLO

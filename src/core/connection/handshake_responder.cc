@@ -13,6 +13,11 @@ constexpr std::chrono::milliseconds kRetryTokenLifetime{4000};
 static_assert(kRetryTokenLifetime < ConnectionTable::kUnconfirmedTimeout);
 /// About 10 ms of key exchanges.
 constexpr std::size_t kMaxQueuedHellos = 64;
+/// Behind a longer backlog, the datagrams that arrived during the previous key exchanges go first. Exchanges
+/// would otherwise keep their share however long it grows.
+constexpr Duration kMaxExchangeBacklog = std::chrono::milliseconds(50);
+/// A longer measurement includes a pause of the thread.
+constexpr Duration kMaxExchangeDuration = std::chrono::milliseconds(1);
 constexpr std::size_t kMaxAttemptExpiriesPerPoll = 32;
 
 bool is_connection_request(const Hello& hello) {
@@ -163,15 +168,15 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
   attempts_[id] = {};
 }
 
-// The datagrams that arrived during the previous exchanges go first, so exchanges cannot build up a backlog
-// in the socket. Under load, the sockets of a thread together spend a third of its time on exchanges.
+// Under load, the sockets of a thread together spend a third of its time on key exchanges.
 void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
-  if (receive_horizon < exchange_end_time_) return;
-  const int socket_count = group_ != nullptr ? static_cast<int>(group_->count_home_sockets()) : 1;
   TimePoint now = context_.clock->get_time();
+  const int socket_count = group_ != nullptr ? static_cast<int>(group_->count_home_sockets()) : 1;
   const Duration budget = (now - std::max(wait_start_time_, exchange_end_time_)) / (3 * socket_count - 1);
+  if (receive_horizon < exchange_end_time_ &&
+      (budget < exchange_duration_ || receive_horizon < now - kMaxExchangeBacklog))
+    return;
   const TimePoint end_time = now + budget;
-  Duration exchange_duration{};
   do {
     const ReceivedHello received = queue_.back();
     queue_.pop_back();
@@ -183,8 +188,9 @@ void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
       expire_attempts(now);
     }
     exchange_end_time_ = context_.clock->get_time();
-    exchange_duration = exchange_end_time_ - std::exchange(now, exchange_end_time_);
-  } while (!queue_.empty() && now + exchange_duration <= end_time);
+    exchange_duration_ =
+        std::min(exchange_end_time_ - std::exchange(now, exchange_end_time_), kMaxExchangeDuration);
+  } while (!queue_.empty() && now + exchange_duration_ <= end_time);
 }
 
 void HandshakeResponder::expire_attempts(TimePoint receive_horizon) {

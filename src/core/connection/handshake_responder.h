@@ -84,6 +84,7 @@ class HandshakeResponder {
   TimePoint wait_start_time_;
   /// Of the latest key exchange.
   TimePoint exchange_end_time_;
+  Duration exchange_duration_{};
   std::map<AttemptId, Attempt> attempts_;
   /// The answered attempts with their expiry times, oldest first.
   std::deque<std::pair<AttemptId, TimePoint>> attempt_order_;
