@@ -15,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr crpc::MethodId kEchoMethod = 1;
+constexpr crpc::MethodId kForwardedMethod = 1;
 /// One call in this many is for the backend that stops.
 constexpr std::size_t kStoppedBackendPeriod = 10;
 /// Neither phase measures its first calls.
@@ -34,7 +34,7 @@ class DeadBackendTrial {
         phase_duration_(kSettlingDuration + settings.duration / 2),
         calls_(static_cast<std::size_t>(settings.calls_per_second * to_seconds(2 * phase_duration_))) {
     for (crpc::Server& backend : backends_) {
-      backend.register_method(kEchoMethod, [](crpc::ServerCall call) { call.respond(call.request()); });
+      backend.register_method(kForwardedMethod, [](crpc::ServerCall call) { call.respond(call.request()); });
       backend.start();
     }
     gateway_.run_on_endpoints([this](crpc::Endpoint& endpoint, std::size_t /*index*/) {
@@ -42,7 +42,8 @@ class DeadBackendTrial {
         backend_sessions_.push_back(
             endpoint.open_session(backend.get_local_address(), {.service_name = "balances"}));
     });
-    gateway_.register_method(kEchoMethod, [this](crpc::ServerCall call) { forward_call(std::move(call)); });
+    gateway_.register_method(kForwardedMethod,
+                             [this](crpc::ServerCall call) { forward_call(std::move(call)); });
     gateway_.start();
   }
 
@@ -79,7 +80,7 @@ class DeadBackendTrial {
     std::ranges::copy(call.request().first(sizeof(request)), reinterpret_cast<std::byte*>(&request));
     const auto deferred_call = std::make_shared<crpc::ServerCall>(std::move(call));
     backend_sessions_.at(request.backend_index)
-        .call(kEchoMethod, deferred_call->request(), {.deadline = deferred_call->get_deadline()},
+        .call(kForwardedMethod, deferred_call->request(), {.deadline = deferred_call->get_deadline()},
               [deferred_call](const crpc::CallResult& result) { deferred_call->forward_result(result); });
   }
 
@@ -95,7 +96,7 @@ class DeadBackendTrial {
       const crpc::TimePoint arrival_time = start_time + 2 * phase_duration_ * index / calls_.size();
       std::this_thread::sleep_until(arrival_time);
       const Request request{index, index % kStoppedBackendPeriod == 0 ? 1U : 0U};
-      session.call(kEchoMethod, std::as_bytes(std::span(&request, 1)), {},
+      session.call(kForwardedMethod, std::as_bytes(std::span(&request, 1)), {},
                    [this, request, arrival_time](const crpc::CallResult& result) {
                      calls_[request.call_index] = {
                          get_time() - arrival_time,

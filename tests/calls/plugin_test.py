@@ -74,7 +74,8 @@ class PluginTest(unittest.TestCase):
         for edition in 2023, 2024:
             source = format_service("Shard", "Debit").replace('syntax = "proto3"', f'edition = "{edition}"')
             with generate_stubs(source) as directory:
-                run_compiler(directory, "static_assert(bank::ShardService::kDebit.id == 34684);",
+                run_compiler(directory,
+                             "static_assert(bank::ShardService::kDebit.id == 14074753391783494236U);",
                              "-fsyntax-only")
 
     def test_rejects_a_name_that_the_compiler_reserves(self) -> None:
