@@ -26,4 +26,3 @@ A deadline does not cancel the call from Go. The library ends it at the same tim
 ## Measurements
 
 `tests/packaging/check-go bench` alternates crpc and Debian's grpc-go 1.33, without TLS or message encoding, and verifies each response.
-[Performance](../docs/performance.md) has the figures.
