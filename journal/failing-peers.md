@@ -57,3 +57,9 @@ Without down servers it is 900 ms, and 132,000 fail. The probable cause is that 
 
 The core grew. Probes still have three backoffs: for loss, for the server's queue and for the number of silent servers. A connection still retires when its server answers route probes but not its packets,
 because its calls would otherwise stay on a blocked thread. And hung handlers still end a connection for its slots after twice `give_up_timeout`.
+
+## A hung thread blocks its sessions
+
+The chaos scenario `hang` is not part of CI, and first ran after these changes. It failed on 6 of 6 seeds, against 1 of 6 at 5dc1139 in alternating runs on a loaded machine: some workload had
+no success for 5 s. The failures were not traced. They match the deleted rule that ended a silent connection to free its slots, because slots are per server and a hung thread belongs to a server that is up.
+The scenario is unchanged. Slots for each connection of a server would avoid this without ending calls, but would let a session exceed its credits; neither is tried.

@@ -26,3 +26,5 @@ A deadline does not cancel the call from Go. The library ends it at the same tim
 ## Measurements
 
 `tests/packaging/check-go bench` alternates crpc and Debian's grpc-go 1.33, without TLS or message encoding, and verifies each response.
+With the client on two cores, 512 goroutines and 32 B, three alternating runs of 3 s made 896,000, 909,000 and 894,000 calls/s, against 78,000, 77,000 and 64,000.
+The machine had other load, of about 16 on its 32 cores. The plain wrapper was not run again.

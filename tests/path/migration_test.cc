@@ -1,6 +1,8 @@
 #include <map>
 #include <set>
 
+#include <gtest/gtest-spi.h>
+
 #include "path/path_fixture.h"
 
 namespace crpc::test {
@@ -140,6 +142,15 @@ TEST_F(MigrationTest, CallOnAHungServerThreadKeepsItsSlotAndItsResponse) {
   drop_filter = nullptr;
   EXPECT_THAT(wait_for_completion(transmitted_call), HasResponse("a"));
   EXPECT_THAT(wait_for_completion(queued_call), HasResponse("b"));
+}
+
+using KnownIssueMigrationTest = MigrationTest;
+
+TEST_F(KnownIssueMigrationTest, HungServerThreadBlocksASessionForTwoSecondsAtMost) {
+  submit_call_to_hung_thread({.slot_count = 1});
+  const TrackedCall& queued_call = submit_call(kEcho, "b", {.timeout = 20s});
+  simulation.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(queued_call.completions, ::testing::Not(IsEmpty())), "queued_call");
 }
 
 TEST_F(MigrationTest, NewRouteIsSearchedForALargerMtu) {
