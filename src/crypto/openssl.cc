@@ -11,7 +11,8 @@ namespace {
 
 /// By default, OpenSSL frees its state in an atexit handler, while endpoint threads and static destructors
 /// may still use it. The option counts only in the process's first use of OpenSSL, so this runs at load time.
-[[gnu::constructor(101)]] void disable_openssl_cleanup() {
+/// The priority lets a constructor of the program call CRYPTO_set_mem_functions before it.
+[[gnu::constructor(1000)]] void disable_openssl_cleanup() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 

@@ -5,7 +5,7 @@
 #include "api/guarded_handler.h"
 #include "endpoint/complete_options.h"
 #include "endpoint/event_loop.h"
-#include "util/exit_detector.h"
+#include "util/exit_detection.h"
 
 namespace crpc {
 
@@ -17,7 +17,7 @@ Endpoint::Endpoint(const EndpointOptions& options, detail::Environment&& environ
 // Destruction from the endpoint's own callback terminates the program, with a message, unless that callback
 // has called exit. The interrupted poll cannot be completed then.
 Endpoint::~Endpoint() {
-  if (loop_->is_polling_ && detail::ExitDetector::is_current_thread_exiting()) {
+  if (loop_->is_polling_ && detail::is_current_thread_exiting()) {
     detail::retain_inherited_object(loop_.release());
     return;
   }

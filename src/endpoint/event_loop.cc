@@ -5,7 +5,6 @@
 
 #include "endpoint/complete_options.h"
 #include "util/assert.h"
-#include "util/exit_detector.h"
 
 namespace crpc::detail {
 namespace {
@@ -28,7 +27,6 @@ class EventLoop::PollScope {
     loop.fork_detector_.check_not_inherited("Endpoint");
     if (loop.is_polling_)
       throw Error("an Endpoint cannot be polled or destroyed by its own handler, callback or task");
-    ExitDetector::watch_current_thread();
     loop.is_polling_ = true;
     current_endpoint = &loop.owner_;
   }

@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "util/clock.h"
-#include "util/exit_detector.h"
 #include "util/start_thread.h"
 
 namespace crpc::detail {
@@ -58,7 +57,6 @@ void LogQueue::start_delivery() noexcept {
 
 void LogQueue::deliver_messages() {
   current_log_queue = this;
-  ExitDetector::watch_current_thread();
   sigset_t signals;
   sigemptyset(&signals);
   for (const int signal_number : {SIGPIPE, SIGXFSZ, SIGTTOU}) sigaddset(&signals, signal_number);

@@ -13,7 +13,7 @@
 #include "runtime/host.h"
 #include "runtime/thread_group.h"
 #include "runtime/worker_pool.h"
-#include "util/exit_detector.h"
+#include "util/exit_detection.h"
 
 namespace crpc {
 namespace {
@@ -180,7 +180,7 @@ void Server::stop() {
   if ((state_->is_log_thread_current() || state_->workers.is_current() ||
        std::any_of(threads.begin(), threads.end(),
                    [](const auto& thread) { return thread->is_current(); })) &&
-      !detail::ExitDetector::is_current_thread_exiting()) {
+      !detail::is_current_thread_exiting()) {
     throw Error("a Server must not be stopped or destroyed on one of its own threads");
   }
   if (state_->host != nullptr) state_->host->stop_server();

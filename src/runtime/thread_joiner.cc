@@ -5,7 +5,7 @@
 #include "endpoint/log_queue.h"
 #include "runtime/endpoint_thread.h"
 #include "runtime/worker_pool.h"
-#include "util/exit_detector.h"
+#include "util/exit_detection.h"
 
 namespace crpc::detail {
 namespace {
@@ -20,7 +20,7 @@ constinit thread_local bool has_join_timed_out = false;
 std::optional<ThreadJoiner::Deadline> ThreadJoiner::compute_deadline() {
   const bool is_in_callback = EndpointThread::is_any_current() || WorkerPool::get_current() != nullptr ||
                               LogQueue::get_current() != nullptr;
-  if (!is_in_callback || !ExitDetector::is_current_thread_exiting()) return std::nullopt;
+  if (!is_in_callback || !is_current_thread_exiting()) return std::nullopt;
   return std::chrono::system_clock::now() + kExitJoinTimeout;
 }
 

@@ -9,8 +9,8 @@
 #include "runtime/adaptive_spinner.h"
 #include "runtime/thread_joiner.h"
 #include "util/exception_text.h"
-#include "util/exit_detector.h"
 #include "util/start_thread.h"
+#include "util/thread_object.h"
 
 namespace crpc::detail {
 
@@ -159,10 +159,10 @@ bool WorkerPool::yield_worker(const ServerCall& call, Continuation continuation)
 }
 
 void WorkerPool::collect_call(ServerCall& call, WorkerHandler* handlers) {
-  thread_local std::vector<QueuedCall> calls;  // An endpoint thread belongs to one Server.
+  auto& calls = get_thread_object<std::vector<QueuedCall>>();  // An endpoint thread belongs to one Server.
   // Unlike a posted task, a timer also runs when the endpoint is destroyed.
-  const bool is_scheduled =
-      !calls.empty() || EventLoop::get_current().start_timer(TimePoint{}, [this] { enqueue_calls(calls); });
+  const bool is_scheduled = !calls.empty() || EventLoop::get_current().start_timer(
+                                                  TimePoint{}, [this, &calls] { enqueue_calls(calls); });
   const std::uint64_t connection_id = HeldCalls::get_socket(call).get_call_id().connection_id;
   calls.push_back({std::move(call), handlers, connection_id});
   calls.back().memory = ReplyMailbox::get_current()->get_latest_memory();
@@ -185,7 +185,7 @@ std::shared_ptr<WorkerPool::Batch> WorkerPool::make_batch(std::span<QueuedCall> 
 void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
   if (calls.empty()) return;
   const TimePoint now = read_time(calls.front().call);
-  thread_local std::vector<std::shared_ptr<Batch>> batches;
+  auto& batches = get_thread_object<std::vector<std::shared_ptr<Batch>>>();
   for (auto first = calls.begin(); first != calls.end();) {
     const auto end = std::find_if(first, calls.end(), [&](const QueuedCall& queued) {
       return queued.connection_id != first->connection_id;
@@ -405,8 +405,6 @@ void WorkerPool::run_worker(std::size_t worker_index) {
   current_worker_index = worker_index;
   std::shared_ptr<Batch> batch;
   while (QueuedCall* queued = dequeue_call(workers_[worker_index], batch)) {
-    // Its first call allocates, for which glibc maps 64 MiB. A worker that gets no call must not do that.
-    ExitDetector::watch_current_thread();
     dispatch_call(worker_index, *queued, *batch);
   }
 }

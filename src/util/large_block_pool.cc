@@ -23,9 +23,15 @@ constexpr std::size_t kHeaderBytes = 64;
 constexpr std::size_t kPoolHeadroomBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxUncheckedBytes = kPoolHeadroomBytes / 4;
 
+/// Only a writable mapping counts against every limit. It is unlocked first, because under `mlockall` the
+/// kernel would fill it with pages.
 bool can_map_bytes(std::size_t byte_count) {
-  void* const mapping = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  return mapping != MAP_FAILED && munmap(mapping, byte_count) == 0;
+  void* const mapping = mmap(nullptr, byte_count, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) return false;
+  munlock(mapping, byte_count);
+  const bool is_writable = mprotect(mapping, byte_count, PROT_READ | PROT_WRITE) == 0;
+  munmap(mapping, byte_count);
+  return is_writable;
 }
 
 bool is_recycled(std::size_t size) {

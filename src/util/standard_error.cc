@@ -21,13 +21,10 @@ namespace crpc::detail {
 namespace {
 
 /// In a process that starts with a standard stream closed, the next file or socket would get its number, and
-/// the stream's output would overwrite that file. Reads and writes fail on the placeholder with EBADF, as on
-/// a closed descriptor, and dup2 or freopen replaces it. It refers to a symbolic link itself, so that opening
-/// /dev/stdin or /dev/stdout fails too. Without /proc, those paths do not exist.
+/// the stream's output would overwrite that file. This is the repair that such a process makes itself.
 [[gnu::constructor(101)]] void reserve_standard_descriptors() {
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (fcntl(descriptor, F_GETFD) < 0 && open("/proc/self", O_PATH | O_NOFOLLOW | O_CLOEXEC) < 0)
-      open("/dev/null", O_PATH | O_CLOEXEC);
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_RDWR);
   }
 }
 

@@ -3,6 +3,8 @@
 #include <memory>
 #include <utility>
 
+#include "util/thread_object.h"
+
 namespace crpc::detail {
 
 /// Temporary storage that the endpoints of one thread take turns with, so that it stays in the cache. An
@@ -12,27 +14,16 @@ class ThreadScratch {
  public:
   /// The contents are unspecified after a release. New storage is cleared, so that no later use faults.
   Storage& acquire_storage() {
-    if (!storage_) storage_.reset(spare_ != nullptr ? std::exchange(spare_, nullptr) : new Storage());
+    if (!storage_) storage_ = get_spare() ? std::move(get_spare()) : std::make_unique<Storage>();
     return *storage_;
   }
 
   void release_storage() {
-    if (!storage_ || spare_ != nullptr || is_thread_ending_) return;
-    thread_local const SpareOwner owner;
-    spare_ = storage_.release();
+    if (storage_ && !get_spare()) get_spare() = std::move(storage_);
   }
 
  private:
-  struct SpareOwner {
-    ~SpareOwner() {
-      delete std::exchange(spare_, nullptr);
-      is_thread_ending_ = true;
-    }
-  };
-
-  // These have no destructors, because a static endpoint outlives the thread-local objects.
-  static inline thread_local Storage* spare_ = nullptr;
-  static inline thread_local bool is_thread_ending_ = false;
+  static std::unique_ptr<Storage>& get_spare() { return get_thread_object<std::unique_ptr<Storage>>(); }
 
   std::unique_ptr<Storage> storage_;
 };

@@ -284,10 +284,10 @@ TEST_F(AllocationFailureTest, BacklogIsRefusedIfNoSlabCanBeMapped) {
   EXPECT_THAT(calls.back().completions, ElementsAre(match_refusal(Status::kResourceExhausted, "allocate")));
 }
 
-using KnownIssueOfAllocation = SimulationTest;
+using DocumentedLimitOfAllocation = SimulationTest;
 
 // On a thread of a Server or Client, the exception ends the process.
-TEST_F(KnownIssueOfAllocation, ServerSurvivesAFailedSmallAllocation) {
+TEST_F(DocumentedLimitOfAllocation, ServerSurvivesAFailedSmallAllocation) {
   Endpoint endpoint(
       {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   bool has_run = false;

@@ -302,9 +302,9 @@ TEST_F(RefusedBlockingCallTest, RunsTheEventLoopOfARetryingSession) {
   EXPECT_GT(refusal_count, 0);
 }
 
-using KnownIssueDelayedRequestTest = SimulationTest;
+using DocumentedLimitOfDeadlines = SimulationTest;
 
-TEST_F(KnownIssueDelayedRequestTest, RequestThatTheNetworkDelaysDoesNotStartLate) {
+TEST_F(DocumentedLimitOfDeadlines, RequestThatTheNetworkDelaysDoesNotStartLate) {
   start_nodes();
   connect_session();
   drop_datagrams(DatagramType::kClientData);

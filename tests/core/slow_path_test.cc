@@ -5,9 +5,9 @@
 namespace crpc::test {
 namespace {
 
-using KnownIssueSlowPath = SimulationTest;
+using DocumentedLimitOfCredits = SimulationTest;
 
-TEST_F(KnownIssueSlowPath, SessionWithoutSharedCreditsResolvesItsCallsInTime) {
+TEST_F(DocumentedLimitOfCredits, SessionWithoutSharedCreditsResolvesItsCallsInTime) {
   simulation.set_default_link({.latency = 1600us});
   start_nodes({.tuning = {.mtu = 577}}, {.limits = {.max_response_memory_bytes = 22'000}},
               {.slot_count = 32, .credit_count = 32});

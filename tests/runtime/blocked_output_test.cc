@@ -79,9 +79,9 @@ TEST_F(BlockedOutputTest, DefaultLogDoesNotWriteToAFileThatReusedItsDescriptor) 
   EXPECT_EQ(count_bytes_logged_after([] { std::fclose(stderr); }), 0U);
 }
 
-using KnownIssueBlockedOutputTest = BlockedOutputTest;
+using DocumentedLimitOfDefaultLog = BlockedOutputTest;
 
-TEST_F(KnownIssueBlockedOutputTest, DefaultLogSkipsAFileThatIsOpenedAfterClose) {
+TEST_F(DocumentedLimitOfDefaultLog, DefaultLogSkipsAFileThatIsOpenedAfterClose) {
   const std::uintmax_t byte_count = count_bytes_logged_after([] { close(STDERR_FILENO); });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 0U), "byte_count");
 }

@@ -1,4 +1,4 @@
-add_executable(crpc_tool cluster_commands.cc commands.cc main.cc output.cc shard_report.cc)
+add_executable(crpc_tool closed_streams.cc cluster_commands.cc commands.cc main.cc output.cc shard_report.cc)
 set_target_properties(crpc_tool PROPERTIES OUTPUT_NAME crpc)
 target_compile_definitions(crpc_tool PRIVATE CRPC_VERSION="${PROJECT_VERSION}")
 find_package(Boost REQUIRED)

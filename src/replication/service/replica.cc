@@ -7,7 +7,7 @@
 #include "replication/service/call_queue.h"
 #include "replication/service/reserved_methods.h"
 #include "runtime/thread_group.h"
-#include "util/exit_detector.h"
+#include "util/exit_detection.h"
 #include "util/fork_detector.h"
 
 namespace crpc::replication {
@@ -137,8 +137,8 @@ struct Replica::State {
 
   /// True in a child process, and during an exit that a callback on the log thread has called.
   bool cannot_join_log_thread() const {
-    return fork_detector.is_inherited() || (crpc::detail::ExitDetector::is_current_thread_exiting() &&
-                                            phase == Phase::kRunning && host.is_log_thread_current());
+    return fork_detector.is_inherited() || (phase == Phase::kRunning && host.is_log_thread_current() &&
+                                            crpc::detail::is_current_thread_exiting());
   }
 
   const crpc::detail::ForkDetector fork_detector;

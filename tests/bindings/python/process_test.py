@@ -207,7 +207,7 @@ def test_parent_and_child_use_the_inherited_event_loop(server: Server) -> None:
         assert sorted(process.communicate("", 3 * LONG_TIMEOUT)[0].split()) == ["2", "2", "Error", "held"]
 
 
-def test_known_issue_result_of_the_parent_does_not_wake_the_inherited_event_loop(server: Server) -> None:
+def test_documented_limit_result_of_the_parent_does_not_wake_an_inherited_loop(server: Server) -> None:
     with start_script(server, f"""
         import asyncio, os, selectors
 
