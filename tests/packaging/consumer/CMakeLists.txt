@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.24)
-project(consumer LANGUAGES CXX)
+project(consumer LANGUAGES C CXX)
 
 # An application may find the dependencies that it shares with crpc before or after crpc itself.
 find_package(Threads REQUIRED)
@@ -11,6 +11,7 @@ if(CRPC_GIT_URL)
   FetchContent_MakeAvailable(crpc)
 else()
   find_package(crpc REQUIRED COMPONENTS etcd)
+  find_package(crpc-c REQUIRED)
 endif()
 find_package(OpenSSL REQUIRED)
 
@@ -28,3 +29,10 @@ target_link_libraries(stub_consumer PRIVATE echo_stubs)
 
 add_executable(replication_consumer replication/main.cc)
 target_link_libraries(replication_consumer PRIVATE crpc::etcd crpc::replication_testing)
+
+add_executable(account_replica takeover/account_replica.cc)
+target_link_libraries(account_replica PRIVATE crpc::replication)
+add_executable(debit_cpp takeover/debit.cc)
+target_link_libraries(debit_cpp PRIVATE crpc::replication fmt::fmt)
+add_executable(debit_c takeover/debit.c)
+target_link_libraries(debit_c PRIVATE crpc::c)
