@@ -23,5 +23,5 @@ The tester's script failed in its second trial in both runs before the fix (4 an
 
 **Test.** `CrossTraffic.SmallCallsSucceedBehindAQueueThatEmptiesDuringRttProbes` injects such a queue. Simulated CUBIC flows do not show the bug, and neither does that queue without a backlog.
 
-**Still open.** Over 12 cwnd-limited flows count as an incast, which has no provisional floor. 16 clients with 100,000 calls/s get half of that in virtual time:
+**Fixed [later](path-changes.md#an-incast-behind-other-traffic).** Over 12 cwnd-limited flows count as an incast, which has no provisional floor. 16 clients with 100,000 calls/s get half of that in virtual time:
 `KnownIssue.IncastSucceedsBehindAQueueThatEmptiesDuringRttProbes`. No fix was tried for them.

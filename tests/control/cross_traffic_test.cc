@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/control_fixture.h"
 #include "core/congestion/link_load.h"
 
@@ -42,11 +40,10 @@ TEST(CrossTraffic, SmallCallsSucceedBehindAQueueThatEmptiesDuringRttProbes) {
   EXPECT_EQ(star.count_failures(), 0);
 }
 
-TEST(KnownIssue, IncastSucceedsBehindAQueueThatEmptiesDuringRttProbes) {
-  Star star(true, 1);
+TEST(CrossTraffic, IncastSucceedsBehindAQueueThatEmptiesDuringRttProbes) {
+  Star star;
   measure_behind_cross_traffic(star, 16, 100'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "the delay floor is too low",
-                          "the delay floor is too low");
+  EXPECT_EQ(star.count_failures(), 0);
 }
 
 }  // namespace

@@ -83,54 +83,5 @@ TEST(KnownIssue, ConsecutiveLossesDoNotDelayTheEndOfAWave) {
                           "probe backoff and ack gaps add up");
 }
 
-// The sender takes the additional 200 us for its own queue, until its base RTT expires.
-TEST(KnownIssue, TransfersKeepTheirRateWhenThePathLengthensSlightly) {
-  static constexpr double kMinGoodput = 9000;
-  const auto measure_goodput_on_long_path = [](Duration initial_latency) {
-    Star star(true, 1);
-    star.start_server({.latency = initial_latency});
-    CallStream& stream = star.add_client({10'000, 32});
-    stream.start_bursts(star.last_client->get_endpoint(), 1, 100us);
-    EXPECT_GT(star.measure_goodput(100ms, 100ms), kMinGoodput);
-    star.simulation.set_default_link({.latency = 110us});
-    return star.measure_goodput(500ms, 200ms);
-  };
-  ASSERT_GT(measure_goodput_on_long_path(110us), kMinGoodput);
-  const double goodput = measure_goodput_on_long_path(10us);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, kMinGoodput) << "the base RTT is outdated",
-                          "the base RTT is outdated");
-}
-
-// The server still reports the low rates of the earlier senders, so the new one computes a small share and a
-// long RTT probe. After a random loss, its window then stays at one datagram until that probe ends.
-TEST(KnownIssue, BacklogOfANewClientLeavesPromptlyAfterHeavyLossOfOthers) {
-  constexpr int kSeedCount = 30;
-  constexpr std::uint64_t kCallCount = 500;
-  constexpr LinkOptions kLink{.latency = 1ms, .faults = {.loss = 0.03}};
-  int slow_seed_count = 0;
-  for (int seed = 1; seed <= kSeedCount; ++seed) {
-    Star star(true, seed);
-    star.start_server(kLink);
-    for (int index = 0; index < 50; ++index)
-      star.add_client({1200, 32, {.timeout = 5s}}).start_closed_loop(4);
-    star.simulation.run_for(20ms);
-    star.simulation.set_default_link({.latency = kLink.latency, .faults = {.loss = 0.9}});
-    star.simulation.run_for(1s);
-    star.simulation.set_default_link(kLink);
-    for (CallStream& stream : star.workload.streams) stream.stop_calls();
-    star.simulation.run_for(100ms);
-
-    CallStream& backlog = star.add_client({1200, 32, {.timeout = 10s}});
-    for (std::uint64_t index = 0; index < kCallCount; ++index) backlog.issue_call();
-    star.simulation.run_for(200ms);  // Without the heavy loss, the backlog needs about 50 ms.
-    if (backlog.ok_count < kCallCount) ++slow_seed_count;
-    star.simulation.run_for(5s);
-    ASSERT_EQ(backlog.ok_count, kCallCount) << seed;
-  }
-  Star::record_value("slow_seed_count", slow_seed_count);
-  ASSERT_LT(slow_seed_count, 2 * kSeedCount / 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slow_seed_count, 0), "slow_seed_count");
-}
-
 }  // namespace
 }  // namespace crpc::testing

@@ -127,8 +127,15 @@ void CongestionController::set_socket_queue_limit(double byte_count) {
   publish_window();
 }
 
+void CongestionController::raise_rate(double rate) {
+  if (delay_ > base_rtt_ / 2 || is_lossy() || window_ >= rate * base_rtt_) return;
+  window_ = rate * base_rtt_;
+  ack_gap_ = 0;
+  publish_limits();
+}
+
 void CongestionController::record_ack(AckSample sample) {
-  sample.base_rtt = prober_.update_base_rtt(sample);
+  sample.base_rtt = prober_.update_base_rtt(sample, target_delay_);
   if (round_.start_time == TimePoint{}) [[unlikely]] {
     round_.start_time = sample.send_time;
     round_time_ = to_microseconds(sample.network_rtt);
@@ -214,6 +221,7 @@ bool CongestionController::measure_round(const AckSample& sample) {
 
 void CongestionController::update_share(const AckSample& sample) {
   share_.fraction = compute_unit_share(sample.load);
+  peak_rate_.record_link_rate((1 - losses_.get_mean_rate()) * decode_rate(sample.load.total_rate));
 
   // The load lags behind a flow that has just started, and lacks one that is not cwnd-limited.
   const double rate =
@@ -249,16 +257,17 @@ void CongestionController::update_target(const AckSample& sample) {
   } else {
     // A flow that kept up with its load has not caused the delay, unless it is one of an incast. A step in
     // the delay fills the window at once, and only the next round shows all of it.
-    if (is_incast() || losses_.get_mean_rate() > kMaxRandomLossRate) {
+    const bool has_heavy_loss = losses_.get_mean_rate() > kMaxRandomLossRate;
+    if (is_incast() || has_heavy_loss) {
       prober_.discard_provisional_floor();
     } else if (limited_round_count_ <= 1) {
       prober_.set_provisional_floor(compute_round_delay());
-    } else {
-      detect_cross_traffic(decode_rate(sample.load.total_rate));
     }
+    if (limited_round_count_ > 1 && !has_heavy_loss)
+      detect_cross_traffic(decode_rate(sample.load.total_rate));
     // A probe that did not empty the queue of an incast has measured that queue.
     const bool has_overflow = losses_.get_current_rate() > kOverflowLossRate;
-    if (is_incast() && has_overflow) prober_.set_provisional_floor(0);
+    if (is_incast() && has_overflow) prober_.set_floor(0);
     target_.update_for_small_calls(share_, delay_, has_overflow, prober_);
   }
   target_delay_ = target_.get_bytes() / share_.rate;
@@ -276,7 +285,7 @@ void CongestionController::detect_cross_traffic(double total_rate) {
   if (link_rate > kMaxPeakRateFraction * peak_rate_.get_rate() ||
       rate * delay_ > kTargetTolerance * target_.get_bytes())
     return;
-  prober_.set_provisional_floor(delay_);
+  prober_.set_floor(delay_);
   peak_rate_.reset_rate(link_rate);
 }
 
@@ -304,8 +313,9 @@ double CongestionController::compute_rate_factor(bool is_window_used) {
   // The senders of an incast may all have measured their base round-trip times behind the full queue.
   const bool is_base_rtt_unverified =
       traffic_class_ == TrafficClass::kSmall && is_sparse && is_incast() && !prober_.has_ever_joined();
-  const double queue_bytes = is_base_rtt_unverified ? rate_ * (base_rtt_ + delay_) : get_own_queue_bytes();
-  const bool has_queue = queue_bytes > share_.fraction * kBaseTargetBytes;
+  const double queue_delay = is_base_rtt_unverified ? base_rtt_ + delay_ : delay_ - prober_.get_floor();
+  // A queue drains at the link's rate, so a flow above the mean rate sees no longer one than the others.
+  const bool has_queue = share_.rate * queue_delay > share_.fraction * kBaseTargetBytes;
   const double loss_rate = losses_.get_current_rate();
   if (loss_rate <= (has_queue ? kOverflowLossRate : kMaxRandomLossRate)) {
     const double max_growth =

@@ -35,6 +35,9 @@ class CongestionController {
   bool resume_sending(TimePoint now) { return is_idle_while_limited_ && continue_incast(now); }
   /// The window exceeds what the network holds by at most `byte_count`.
   void set_socket_queue_limit(double byte_count);
+  /// The server has paused other transfers, so that this flow can have `rate`, in bytes per microsecond. A
+  /// flow that sees a queue or loss has another bottleneck, and ignores it.
+  void raise_rate(double rate);
 
   /// Returns the code of the flow's rate while it is cwnd-limited, and otherwise zero.
   std::uint8_t get_rate_code() const { return rate_code_; }

@@ -5,7 +5,8 @@
 
 namespace crpc::detail {
 
-/// Keeps the highest delivery rate of a flow, in bytes per microsecond: a lower bound of its link's capacity.
+/// Keeps the highest delivery rate of a flow or its link, in bytes per microsecond: a lower bound of the
+/// link's capacity.
 class PeakRateEstimator {
  public:
   void record_round(double delivered_bytes, double duration) {
@@ -14,6 +15,8 @@ class PeakRateEstimator {
     if (sample_bytes_ >= kMinSampleBytes)
       rate_ = std::max(rate_, std::exchange(sample_bytes_, 0) / std::exchange(sample_duration_, 0));
   }
+  /// `rate` is that of all cwnd-limited flows together.
+  void record_link_rate(double rate) { rate_ = std::max(rate_, rate); }
   /// Replaces all samples with `rate`.
   void reset_rate(double rate) {
     rate_ = rate;

@@ -10,10 +10,8 @@ constexpr double kMaxPeriodTicks = 32768;
 constexpr double kProbeFraction = 0.0625;
 /// The queue needs this part of a probe to empty.
 constexpr double kSettlingFraction = 0.6;
-/// A delay that lasts for a whole period and its probe is taken for a longer path from this length on. A
-/// shorter one may be the queue of senders that follow another server's clock, which would then grow in every
-/// period.
-constexpr double kMinPathChange = 1000;
+/// The standing delays of a longer path differ by at most this fraction.
+constexpr double kMaxPathVariation = 0.125;
 
 }  // namespace
 
@@ -51,9 +49,10 @@ void RttProber::record_probe_sample(const AckSample& sample, double max_delay) {
     return;
   }
   end_time_ = {};
+  const double previous_delay = standing_delay_;
   standing_delay_ =
       std::max(0.0, to_microseconds(std::exchange(min_rtt_, Duration::max()) - sample.base_rtt));
-  if (follows_path_ && has_joined_ && standing_delay_ > kMinPathChange) {
+  if (follows_path_ && has_joined_ && detect_longer_path(previous_delay)) {
     path_rtt_ = sample.base_rtt + from_microseconds(standing_delay_);
     floor_ = get_jitter();
     standing_delay_ = 0;
@@ -62,6 +61,16 @@ void RttProber::record_probe_sample(const AckSample& sample, double max_delay) {
     const double estimate = has_joined_ ? mean_delay : std::min(mean_delay, floor_);
     floor_ += (estimate - floor_) * sample_count_ / (sample_count_ + 1);
   }
+}
+
+// The queue of transfers that follow another server's clock outlasts a probe too. If each sender took it for
+// the path, it would grow in every period. It arises one target at a time and varies, whereas a path changes
+// in one step and then stays.
+bool RttProber::detect_longer_path(double previous_delay) {
+  const double min_step = min_path_step_;
+  if (previous_delay > kEmptyQueueFraction * min_step) min_path_step_ = kMinPathChange;
+  const bool is_constant = std::abs(standing_delay_ - previous_delay) < kMaxPathVariation * previous_delay;
+  return standing_delay_ > (is_constant ? min_step : kMinPathChange);
 }
 
 }  // namespace crpc::detail

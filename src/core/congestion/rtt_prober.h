@@ -18,7 +18,13 @@ class RttProber {
   explicit RttProber(TrafficClass traffic_class) : follows_path_(traffic_class == TrafficClass::kBulk) {}
 
   /// Returns the base round-trip time of `sample`, or that of a longer path which a probe has found since.
-  Duration update_base_rtt(const AckSample& sample) {
+  /// `target_delay` is the queueing delay that the flow aims at.
+  Duration update_base_rtt(const AckSample& sample, double target_delay) {
+    if (follows_path_) {
+      const double step = std::min(kMinPathStepRatio * target_delay, kMinPathChange);
+      const double delay = to_microseconds(sample.network_rtt - sample.base_rtt);
+      if (delay < kEmptyQueueFraction * std::min(step, min_path_step_)) min_path_step_ = step;
+    }
     path_rtt_ = std::min(path_rtt_, sample.network_rtt);
     return std::max(path_rtt_, sample.base_rtt);
   }
@@ -44,6 +50,11 @@ class RttProber {
     floor_ = delay;
     is_floor_provisional_ = true;
   }
+  /// The flow's rate has shown that `delay` is the queue of other traffic.
+  void set_floor(double delay) {
+    floor_ = delay;
+    is_floor_provisional_ = false;
+  }
   /// Ends the current probe, and discards what earlier ones measured.
   void discard_measurements() {
     floor_ = standing_delay_ = max_round_time_ = 0;
@@ -62,10 +73,21 @@ class RttProber {
   bool is_probing() const { return end_time_ != TimePoint{}; }
 
  private:
+  /// A delay that lasts for a whole period and its probe is a longer path from this length on.
+  static constexpr double kMinPathChange = 1000;
+  /// This multiple of the target delay suffices if the queue was empty before: under kEmptyQueueFraction of
+  /// that step.
+  static constexpr double kMinPathStepRatio = 1.5;
+  static constexpr double kEmptyQueueFraction = 0.33;
+
   void record_probe_sample(const AckSample& sample, double max_delay);
+  /// Ends a period. Returns true if `standing_delay_` is a longer path.
+  bool detect_longer_path(double previous_delay);
 
   double floor_ = 0;
   double standing_delay_ = 0;
+  /// The smallest step that is a longer path, as of the latest sample with an empty queue.
+  double min_path_step_ = kMinPathChange;
   Duration path_rtt_{};
   /// Since the previous probe.
   Duration min_rtt_ = Duration::max();
