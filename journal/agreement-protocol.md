@@ -88,9 +88,8 @@ peak memory was 33 MB above the others'.
 
 ## Limits
 
-- A restored store is noticed only by processes that saw the newer record. If none is left, an earlier set of members with their old directories can continue from old data.
+- Restored stores and directories went unnoticed at first; [a later entry](restored-backups.md) has what is detected now.
 - A process stops without a permission once its address has left the record. If the operator puts the address back while the primary is paused, the stopped process can still become a member, as if it had crashed. The simulator's check of graceful stops excludes this.
-- Two or three directories that are restored from copies newer than the last swap go unnoticed. Writing the commit position periodically would narrow that, but each such swap can make a takeover's swap fail.
 - A takeover restarts a copy, even one of 8 GB.
 - An application that is silent for long before its first chunk, or after the last, cannot be copied while the log grows by over 1 GiB in that time.
 - The source of a copy applies its backlog before it can serve, so a takeover during a long rebuild has a longer gap.

@@ -29,12 +29,15 @@ FaultSchedule::FaultSchedule(SimulatedShard& shard)
       &FaultSchedule::change_clock,        &FaultSchedule::request_handover, &FaultSchedule::request_handover,
       &FaultSchedule::request_leave,       &FaultSchedule::replace_address,  &FaultSchedule::replace_address};
   if (shard.get_options().has_disks) {
-    kinds.insert(kinds.end(),
-                 {&FaultSchedule::crash_all_processes, &FaultSchedule::slow_disk, &FaultSchedule::fill_disk,
-                  &FaultSchedule::save_disk_image, &FaultSchedule::restore_disk_image});
+    kinds.insert(kinds.end(), {&FaultSchedule::crash_all_processes, &FaultSchedule::slow_disk,
+                               &FaultSchedule::fill_disk, &FaultSchedule::save_disk_image,
+                               &FaultSchedule::restore_disk_image, &FaultSchedule::stop_primary_cleanly});
+    copies_files_ = random_.draw_event(0.5);
+    if (copies_files_) kinds.push_back(&FaultSchedule::restore_directories);
     if (random_.draw_event(0.3)) kinds.push_back(&FaultSchedule::erase_disk);
   }
   if (random_.draw_event(0.15)) kinds.push_back(&FaultSchedule::damage_store);
+  if (random_.draw_event(0.1)) kinds.push_back(&FaultSchedule::restore_store_of_stopped_shard);
   const double kind_probability = random_.draw_event(0.5) ? 0.5 : 0.25;
   while (faults_.empty()) {
     for (const Fault kind : kinds)
@@ -271,10 +274,25 @@ void FaultSchedule::damage_store(std::size_t) {
     case 1:
       shard_.print_trace("the cluster is created anew");
       return shard_.get_store().create_cluster(kService, {records.back().addresses});
+    case 2:
+      shard_.print_trace("the store is rolled back to revision {}", earlier.revision);
+      return shard_.get_store().overwrite_records(kService, {earlier});
     default:
       shard_.print_trace("the store is restored to revision {}", earlier.revision);
       return shard_.get_store().set_records(kService, {earlier});
   }
+}
+
+void FaultSchedule::restore_store_of_stopped_shard(std::size_t node_index) {
+  const std::vector<ShardRecord>& records = shard_.get_written_records();
+  const ShardRecord earlier = records[random_.draw_integer(0, records.size() - 1)];
+  const auto has_moved = [&](const ShardRecord& record) { return record.addresses != earlier.addresses; };
+  if (has_store_lost_data_ || !shard_.is_healthy() || std::ranges::any_of(records, has_moved)) return;
+  if (copies_files_) restore_directories(node_index);
+  for (std::size_t index = 0; index < kNodeCount; ++index) stop_process(index);
+  has_store_lost_data_ = was_store_restored_offline_ = true;
+  shard_.print_trace("the store is restored to revision {}", earlier.revision);
+  shard_.get_store().set_records(kService, {earlier});
 }
 
 void FaultSchedule::change_clock(std::size_t node_index) {
@@ -336,7 +354,8 @@ void FaultSchedule::fill_disk(std::size_t node_index) {
 }
 
 void FaultSchedule::save_disk_image(std::size_t node_index) {
-  if (!disk_images_[node_index]) disk_images_[node_index] = shard_.get_disk(node_index).save_image();
+  if (!disk_images_[node_index] || copies_files_)
+    disk_images_[node_index] = shard_.get_disk(node_index).save_image();
 }
 
 void FaultSchedule::erase_disk(std::size_t node_index) {
@@ -348,11 +367,29 @@ void FaultSchedule::erase_disk(std::size_t node_index) {
 
 void FaultSchedule::restore_disk_image(std::size_t node_index) {
   if (!disk_images_[node_index]) return save_disk_image(node_index);
-  if (has_store_lost_data_ || std::exchange(has_outdated_disk_, true)) return;
+  if (has_store_lost_data_ || (!copies_files_ && std::exchange(has_outdated_disk_, true))) return;
   shard_.print_trace("the disk of {} is outdated", get_node_name(node_index));
-  shard_.get_disk(node_index).restore_image(*disk_images_[node_index]);
+  SimulatedDisk& disk = shard_.get_disk(node_index);
+  copies_files_ ? disk.restore_image(*disk_images_[node_index])
+                : disk.roll_back_to_image(*disk_images_[node_index]);
   stop_process(node_index);
   if (random_.draw_event(0.5)) crash_all_processes(node_index);
+}
+
+void FaultSchedule::restore_directories(std::size_t) {
+  const bool saves_first = random_.draw_event(0.3);
+  for (std::size_t node_index = 0; node_index < kNodeCount; ++node_index) {
+    if (saves_first) save_disk_image(node_index);
+    if (random_.draw_event(0.85)) restore_disk_image(node_index);
+  }
+}
+
+void FaultSchedule::stop_primary_cleanly(std::size_t node_index) {
+  const std::optional<std::size_t> primary = shard_.find_primary();
+  if (!primary || has_store_lost_data_) return;
+  shard_.get_process(*primary)->store_final_commit();
+  stop_process(*primary);
+  if (copies_files_ && random_.draw_event(0.7)) restore_directories(node_index);
 }
 
 }  // namespace crpc::replication::detail::simulation

@@ -19,6 +19,8 @@ class FaultSchedule {
 
   /// Whether the store was emptied, restored or created anew.
   bool has_store_lost_data() const { return has_store_lost_data_; }
+  /// Whether that happened while no process ran, so that a recovery may lose entries.
+  bool was_store_restored_offline() const { return was_store_restored_offline_; }
   void start_faults();
   /// Undoes every fault that can be undone, and injects no more.
   void end_faults();
@@ -58,6 +60,9 @@ class FaultSchedule {
   void save_disk_image(std::size_t node_index);
   void erase_disk(std::size_t node_index);
   void restore_disk_image(std::size_t node_index);
+  void restore_directories(std::size_t node_index);
+  void stop_primary_cleanly(std::size_t node_index);
+  void restore_store_of_stopped_shard(std::size_t node_index);
 
   SimulatedShard& shard_;
   FaultGenerator& random_;
@@ -73,10 +78,13 @@ class FaultSchedule {
   std::vector<std::function<void()>> undo_actions_;
   std::array<bool, kNodeCount> is_held_down_{};
   std::array<std::optional<DiskImage>, kNodeCount> disk_images_;
-  /// The protocol tolerates one.
+  /// Whether backups are copies of files. Otherwise they are snapshots of a disk, of which the protocol
+  /// tolerates one.
+  bool copies_files_ = false;
   bool has_outdated_disk_ = false;
   bool has_store_lost_data_ = false;
-  /// A store's loss goes unnoticed if no process remembers its record.
+  bool was_store_restored_offline_ = false;
+  /// A rollback of the store's disks goes unnoticed if no process remembers its record.
   bool has_stopped_after_store_loss_ = false;
   std::set<MemberId> requested_leaver_ids_;
   std::set<MemberId> leaver_ids_;

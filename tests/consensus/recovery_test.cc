@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "consensus/shard_fixture.h"
 
 namespace crpc::replication::detail::simulation {
@@ -19,22 +17,33 @@ class ShardRecoveryTest : public ShardFixture {
       images.push_back(shard->get_disk(node_index).save_image());
     return images;
   }
-  void restart_from_images(const std::vector<DiskImage>& images) {
+  void restart_from_copies(const std::vector<DiskImage>& images) {
     cut_all_power();
     for (const std::size_t node_index : {kA, kB, kC})
       shard->get_disk(node_index).restore_image(images[node_index]);
     start_all_processes();
   }
-};
-
-class KnownIssueShardRecoveryTest : public ShardRecoveryTest {
- protected:
-  void expect_no_violation() {
-    try {
-      run_for(seconds(3));
-    } catch (const Violation& violation) {
-      ADD_FAILURE() << violation.what();
-    }
+  /// As snapshots of the disks, which only the record's commit position exposes.
+  void restart_from_images(const std::vector<DiskImage>& images) {
+    cut_all_power();
+    for (const std::size_t node_index : {kA, kB, kC})
+      shard->get_disk(node_index).roll_back_to_image(images[node_index]);
+    start_all_processes();
+  }
+  void stop_cleanly() {
+    shard->get_process(wait_for_primary())->store_final_commit();
+    cut_all_power();
+    wait_until([&] { return shard->get_stored_record().value().is_commit_final; });
+  }
+  void expect_refusal_until_recovery(const std::string& reason) {
+    run_for(seconds(3));
+    EXPECT_EQ(shard->find_primary(), std::nullopt);
+    for (const std::size_t node_index : {kA, kB, kC})
+      EXPECT_THAT(get_status(node_index).refusal_reason,
+                  ::testing::AllOf(HasSubstr(reason), HasSubstr("crpc shard recover")));
+    shard->expect_lossy_recovery();
+    EXPECT_EQ(get_consensus(kA).request_recovery(), "");
+    expect_convergence();
   }
 };
 
@@ -46,7 +55,7 @@ TEST_F(ShardRecoveryTest, ColdStartToleratesOneOutdatedDisk) {
   commit_command();
   cut_all_power();
   shard->block_node(kB, -1);
-  shard->get_disk(kA).restore_image(image);
+  shard->get_disk(kA).roll_back_to_image(image);
   shard->start_process(kA);
   shard->start_process(kB);
   run_for(seconds(2));
@@ -79,7 +88,6 @@ TEST_F(ShardRecoveryTest, DirectoriesFromBeforeTheRecordAllowNoColdStart) {
 
 TEST_F(ShardRecoveryTest, OldDirectoriesOfAnUninterruptedEpochAllowNoColdStart) {
   options.has_disks = true;
-  options.consensus.commit_record_interval = seconds(1);
   start_shard();
   const std::uint64_t revision = shard->get_stored_record().value().revision;
   const std::vector<DiskImage> images = save_all_disks();
@@ -92,21 +100,101 @@ TEST_F(ShardRecoveryTest, OldDirectoriesOfAnUninterruptedEpochAllowNoColdStart) 
   EXPECT_THAT(get_status(kA).refusal_reason, HasSubstr("the data directories are outdated"));
 }
 
-TEST_F(KnownIssueShardRecoveryTest, RecentCopiesOfAllDirectoriesAllowNoColdStart) {
+TEST_F(ShardRecoveryTest, RecentCopiesOfAllDirectoriesAllowNoColdStart) {
+  options.has_disks = true;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    start_shard(seed);
+    const std::vector<DiskImage> images = save_all_disks();
+    commit_command();
+    restart_from_copies(images);
+    run_for(seconds(1));
+    cut_all_power();  // A copy stays one.
+    start_all_processes();
+    expect_refusal_until_recovery("has restarted on a copy of its data directory");
+  }
+}
+
+TEST_F(ShardRecoveryTest, CopyCountsAsAnOriginalOnceItsProcessHasJoined) {
+  options.has_disks = true;
+  start_shard();
+  for (const std::size_t node_index : {kA, kB, kC}) {
+    const DiskImage image = shard->get_disk(node_index).save_image();
+    commit_command();
+    cut_all_power();
+    shard->get_disk(node_index).restore_image(image);
+    start_all_processes();
+    expect_convergence();
+  }
+}
+
+TEST_F(ShardRecoveryTest, CopiesAfterACleanStopStartEvenIfTheColdStartIsInterrupted) {
+  options.has_disks = true;
+  start_shard();
+  stop_cleanly();
+  restart_from_copies(save_all_disks());
+  wait_until([&] { return shard->get_stored_record().value().epoch == 2; });
+  cut_all_power();
+  start_all_processes();
+  expect_convergence();
+  EXPECT_FALSE(shard->get_stored_record().value().is_commit_final);
+}
+
+TEST_F(ShardRecoveryTest, CleanStopExposesSnapshotsThatLackOneEntry) {
   options.has_disks = true;
   start_shard();
   const std::vector<DiskImage> images = save_all_disks();
   commit_command();
+  stop_cleanly();
   restart_from_images(images);
-  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "lost-entry");
+  expect_refusal_until_recovery("the data directories are outdated");
 }
 
-TEST_F(KnownIssueShardRecoveryTest, FirstRecordCreatesNoShardAfterAllReplicasAreLost) {
+TEST_F(ShardRecoveryTest, CleanStopProvesNothingOnceTheShardHasContinued) {
+  options.has_disks = true;
   start_shard();
-  for (const std::size_t node_index : {kA, kB, kC}) shard->kill_process(node_index);
-  shard->get_store().set_records(kService, {shard->get_written_records().front()});
+  stop_cleanly();
+  const std::vector<DiskImage> images = save_all_disks();
   start_all_processes();
-  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "two-primaries");
+  commit_command();
+  restart_from_copies(images);
+  expect_refusal_until_recovery("has restarted on a copy of its data directory");
+}
+
+TEST_F(ShardRecoveryTest, FirstRecordCreatesNoShardAfterAllReplicasAreLost) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    start_shard(seed);
+    for (const std::size_t node_index : {kA, kB, kC}) shard->kill_process(node_index);
+    shard->get_store().set_records(kService, {shard->get_written_records().front()});
+    start_all_processes();
+    expect_refusal_until_recovery("the store was restored from a backup");
+  }
+}
+
+TEST_F(ShardRecoveryTest, BackupOfAStoppedShardAndOfItsStoreAllowsNoColdStart) {
+  options.has_disks = true;
+  start_shard();
+  stop_cleanly();
+  const std::vector<DiskImage> images = save_all_disks();
+  const ShardRecord record = shard->get_stored_record().value();
+  start_all_processes();
+  commit_command();
+  shard->get_store().set_records(kService, {record});
+  restart_from_copies(images);
+  expect_refusal_until_recovery("the store was restored from a backup");
+}
+
+TEST_F(ShardRecoveryTest, RecoveryOutlastsALateSwapOnTheRestoredRecord) {
+  start_shard();
+  restart_process(kC);
+  wait_until([&] { return shard->get_counters().member_changes == 1; });
+  const std::vector<ShardRecord> records = shard->get_written_records();
+  shard->get_store().set_records(kService, {records[0]});
+  run_for(seconds(2));
+  shard->get_store().overwrite_records(kService, {records[1]});
+  EXPECT_EQ(get_consensus(kA).request_recovery(), "");
+  run_for(milliseconds(200));
+  expect_convergence();
+  EXPECT_EQ(get_status(kA).store_error, "");
 }
 
 TEST_F(ShardRecoveryTest, RecoveryOfARestoredStoreKeepsTheNewAddresses) {

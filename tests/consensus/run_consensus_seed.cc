@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "consensus/fault_schedule.h"
+#include "replication/consensus/member_set.h"
 
 namespace crpc::replication::detail::simulation {
 namespace {
@@ -20,6 +21,7 @@ ShardOptions draw_shard_options(FaultGenerator& random, int trace_level) {
   options.consensus.max_log_bytes = std::uint64_t{512} << random.draw_integer(0, 6);
   options.consensus.max_uncommitted_bytes = std::uint64_t{1024} << random.draw_integer(0, 6);
   options.consensus.checkpoint_log_bytes = std::uint64_t{512} << random.draw_integer(0, 5);
+  options.consensus.commit_record_interval = milliseconds(25 << random.draw_integer(0, 6));
   options.snapshot.chunk_count =
       random.draw_event(0.1) ? 2 * kSnapshotWindowChunks + 1 : random.draw_integer(1, 4);
   options.snapshot.chunk_time =
@@ -96,16 +98,25 @@ class SeedRun {
     int member_count = 0;
     int live_count = 0;
     int directory_count = 0;
+    int copy_count = 0;
+    LogPosition best_position;
     for (const Member& member : record.members) {
       if (member.id == 0) continue;
       ++member_count;
       SimulatedProcess* process = shard_.get_process(get_node_index(member.address));
       if (process == nullptr) return true;  // It is about to restart.
       live_count += process->get_id() == member.id;
+      const ConsensusStatus status = process->get_consensus().get_status();
       directory_count += member.directory_id != 0 &&
-                         process->get_consensus().get_status().self.directory_id == member.directory_id;
+                         agreement::is_same_or_copy(status.self.directory_id, member.directory_id);
+      copy_count += status.self.directory_id != member.directory_id;
+      best_position = std::max(best_position, status.last_position);
     }
-    if (record.epoch == 0 || live_count >= 2 || (directory_count == member_count && member_count >= 2))
+    const bool is_proven =
+        copy_count <= 1 ||
+        (record.is_commit_final && best_position >= LogPosition{record.commit_epoch, record.commit_index});
+    if (record.epoch == 0 || live_count >= 2 ||
+        (directory_count == member_count && member_count >= 2 && is_proven))
       return true;
     SimulatedProcess* primary =
         shard_.find_process(get_node_index(record.primary.address), record.primary.id);
@@ -149,8 +160,9 @@ class SeedRun {
     throw Violation("liveness", "the shard is not healthy" + reasons);
   }
 
-  /// A majority is alive, so the primary or the best copy has every committed entry.
+  /// If a majority is alive, the primary or the best copy has every committed entry.
   void repair_store() {
+    if (faults_->was_store_restored_offline()) shard_.expect_lossy_recovery();
     Consensus* best = nullptr;
     visit_processes([&](SimulatedProcess& process) {
       Consensus& consensus = process.get_consensus();

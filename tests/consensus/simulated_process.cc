@@ -64,6 +64,14 @@ void SimulatedProcess::submit_command(std::size_t payload_bytes) {
   });
 }
 
+void SimulatedProcess::store_final_commit() {
+  const std::optional<LogPosition> final_commit = consensus_->get_final_commit();
+  if (!final_commit) return;
+  const ShardRecord& record = *consensus_->get_record();
+  if (const std::optional<ShardRecord> replacement = make_final_record(record, *final_commit))
+    swap_record(0, record, *replacement);
+}
+
 void SimulatedProcess::submit_query() {
   if (consensus_->get_role() != ConsensusRole::kPrimary) return;
   run_input([this, arrival = shard_.get_checker().get_moment()] {

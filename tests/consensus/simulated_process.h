@@ -46,6 +46,8 @@ class SimulatedProcess final : public ConsensusHost {
   void receive_response(const Buffer& response);
   /// Appends an entry of `payload_bytes`, at least 8, if the process is a primary that can.
   void submit_command(std::size_t payload_bytes);
+  /// Sends the swap of a clean stop, if there is one. Kill the process next.
+  void store_final_commit();
   void submit_query();
   void pause_for(Duration duration);
   /// From now on the clock runs `rate` times as fast, after a step of `jump`.

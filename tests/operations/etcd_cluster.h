@@ -15,6 +15,10 @@
 
 namespace crpc::test {
 
+inline void run_shell_command(const std::string& command) {
+  if (std::system(command.c_str()) != 0) throw Error("this command failed: " + command);
+}
+
 /// Returns a loopback IP address that no other process uses, so that a free port of it stays free.
 inline std::string get_private_host() {
   const pid_t pid = getpid();
@@ -63,9 +67,6 @@ class EtcdCluster {
   }
 
   void start_member(std::size_t index) {
-    std::vector<std::string> peers;
-    for (std::size_t peer = 0; peer < kMemberCount; ++peer)
-      peers.push_back(fmt::format("member{}=http://{}", peer, addresses_[kMemberCount + peer]));
     const std::string name = fmt::format("member{}", index);
     const std::string client_url = (options_.ca_file.empty() ? "http://" : "https://") + addresses_[index];
     const std::string peer_url = "http://" + addresses_[kMemberCount + index];
@@ -79,7 +80,7 @@ class EtcdCluster {
                                    "--advertise-client-urls=" + client_url,
                                    "--listen-peer-urls=" + peer_url,
                                    "--initial-advertise-peer-urls=" + peer_url,
-                                   fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+                                   "--initial-cluster=" + format_peers(),
                                    "--heartbeat-interval=30",
                                    "--election-timeout=300"};
     if (!options_.ca_file.empty()) {
@@ -92,6 +93,29 @@ class EtcdCluster {
   void kill_member(std::size_t index) { members_[index].reset(); }
   void signal_member(std::size_t index, int signal_number) {
     members_[index].value().send_signal(signal_number);
+  }
+
+  /// Runs etcdctl against the first member.
+  void run_etcdctl(const std::string& arguments) const {
+    run_shell_command(
+        fmt::format("ETCDCTL_API=3 etcdctl --endpoints={} --command-timeout=60s {} >/dev/null 2>&1",
+                    addresses_[0], arguments));
+  }
+  void save_snapshot() const { run_etcdctl("snapshot save " + directory_.get_path("snapshot")); }
+  /// The members keep their names, addresses and cluster id.
+  void restore_snapshot() {
+    for (std::size_t index = 0; index < kMemberCount; ++index) {
+      kill_member(index);
+      const std::string name = fmt::format("member{}", index);
+      std::filesystem::remove_all(directory_.get_path(name));
+      run_etcdctl(
+          fmt::format("snapshot restore {} --name={} --data-dir={} --initial-cluster={} "
+                      "--initial-advertise-peer-urls=http://{}",
+                      directory_.get_path("snapshot"), name, directory_.get_path(name), format_peers(),
+                      addresses_[kMemberCount + index]));
+    }
+    for (std::size_t index = 0; index < kMemberCount; ++index) start_member(index);
+    wait_until_available();
   }
 
   void wait_until_available() const {
@@ -110,15 +134,21 @@ class EtcdCluster {
   /// Returns the path of a new self-signed certificate for the members' address. Its key is in PATH.key.
   std::string create_certificate(const std::string& name) const {
     std::string path = directory_.get_path(name + ".pem");
-    const std::string command = fmt::format(
+    run_shell_command(fmt::format(
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -subj /O={0} -days 2 "
         "-addext subjectAltName=IP:{1} -out {2} -keyout {2}.key 2>/dev/null",
-        name, get_private_host(), path);
-    if (std::system(command.c_str()) != 0) throw Error("this command failed: " + command);
+        name, get_private_host(), path));
     return path;
   }
 
  private:
+  std::string format_peers() const {
+    std::vector<std::string> peers;
+    for (std::size_t peer = 0; peer < kMemberCount; ++peer)
+      peers.push_back(fmt::format("member{}=http://{}", peer, addresses_[kMemberCount + peer]));
+    return fmt::format("{}", fmt::join(peers, ","));
+  }
+
   TemporaryDirectory directory_;
   /// Those for clients, and then those for peers.
   std::vector<std::string> addresses_ = find_free_addresses(2 * kMemberCount, SOCK_STREAM);

@@ -273,7 +273,7 @@ TEST(DataDirectory, RecordsAfterATornOneNeverReappear) {
   ModelledLog log = directory.open_log();
   log.append_entry(1, "torn");
   log.append_entry(2, "intact");
-  directory.disk.get_file_system().fail_after_operations(1);  // The sync fails.
+  directory.disk.get_file_system().fail_after_operations(3);  // The sync fails.
   directory.sync_log(log);
   log.close_storage();
   directory.disk.get_file_system().fail_after_operations(SimulatedFileSystem::kUnlimited);
@@ -340,6 +340,7 @@ TEST(DataDirectory, AnyMissingOrShortenedFileIsReported) {
   directory.write_sample();
   const DiskImage image = directory.disk.save_image();
   for (const auto& [name, bytes] : image) {
+    if (name == "marker") continue;  // Without it, the directory counts as a copy.
     DiskImage damaged_image = image;
     for (std::size_t size = bytes.size(); size-- > 0;) {
       damaged_image[name].resize(size);
@@ -361,6 +362,7 @@ TEST(DataDirectory, FileOfAnotherDirectoryIsRefused) {
   other_directory.write_sample();
   const DiskImage image = directory.disk.save_image();
   for (const auto& [name, bytes] : other_directory.disk.save_image()) {
+    if (name == "marker") continue;  // It is empty.
     DiskImage mixed_image = image;
     mixed_image.at(name) = bytes;
     directory.disk.restore_image(mixed_image);

@@ -94,7 +94,9 @@ TEST_F(DirectoryStoreTest, OpensFormatVersion1) {
                              {addresses[1], 21, 22},
                              {{{addresses[0], 11, 12}, {addresses[1], 21, 22}, {addresses[2], 31, 32}}},
                              5,
-                             77};
+                             77,
+                             true,
+                             0x99aabbccddeeff00};
   std::filesystem::copy(CRPC_FIXTURE_DIRECTORY "/store_v1", directory.get_path("store"),
                         std::filesystem::copy_options::recursive);
   EXPECT_EQ(list_shards(*store, "bank").at(0), expected);

@@ -23,6 +23,8 @@ using ClusterId = std::uint64_t;
 using MemberId = std::uint64_t;
 using DirectoryId = std::uint64_t;
 using Epoch = std::uint64_t;
+/// Changes when a store is restored from a backup.
+using StoreId = std::uint64_t;
 
 /// The addresses of one shard. The first is its first primary.
 using ShardAddresses = std::array<Address, kReplicaCount>;
@@ -32,7 +34,8 @@ struct Member {
   Address address;
   /// One life of one process. Zero means no member.
   MemberId id = 0;
-  /// That process's data directory. Zero if it has none.
+  /// That process's data directory. Zero if it has none. A copy of a directory has only the same upper 32
+  /// bits.
   DirectoryId directory_id = 0;
 
   friend bool operator==(const Member&, const Member&) = default;
@@ -55,6 +58,11 @@ struct ShardRecord {
   /// outdated.
   Epoch commit_epoch = 0;
   std::uint64_t commit_index = 0;
+  /// The primary has stopped at that entry, and no later one was confirmed. So copies of the data directories
+  /// that reach it are complete.
+  bool is_commit_final = false;
+  /// The StoreReply::store_id at the shard's creation or last recovery.
+  StoreId store_id = 0;
 
   friend bool operator==(const ShardRecord&, const ShardRecord&) = default;
 };
@@ -65,6 +73,9 @@ struct StoreReply {
   /// If `error` is empty: the requested records that exist, by shard index, as of a moment between the
   /// request and this reply.
   std::vector<ShardRecord> records;
+  /// The requested record has been restored from a backup if its `store_id` differs. From list_records: the
+  /// value for a new record. A store that cannot detect a restore leaves it zero.
+  StoreId store_id = 0;
 };
 
 /// A linearizable compare-and-swap register per shard. All functions are thread-safe and return at once.

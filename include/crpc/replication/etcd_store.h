@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -19,6 +20,9 @@ struct EtcdOptions {
   std::string key_file{};
   /// A request that no member has answered by then fails.
   SaturatingDuration timeout = std::chrono::seconds(2);
+  /// Writes compact etcd's history, for all its keys, to between this many revisions and twice as many. Zero
+  /// leaves that to etcd's --auto-compaction-retention, without which etcd fills up.
+  std::uint64_t retained_revisions = 100'000;
 };
 
 /// Opens "etcd:HOST:PORT,...", which lists the members of one etcd cluster, or "file:DIRECTORY". Does not

@@ -104,7 +104,8 @@ class Replica {
   /// Calls start_drain, waits for can_be_spared, and lets the calls of ordinary methods finish. Returns false
   /// if `timeout` passes first. Call stop next. Blocking.
   bool drain(SaturatingDuration timeout);
-  /// Ends the threads. To the other replicas this is a crash.
+  /// Ends the threads. To the other replicas this is a crash. A primary with a `data_directory` then waits up
+  /// to 2 s for the store to record its last commit.
   void stop();
 
   /// Adds a command that no client has sent, such as a periodic one. `callback` runs once on the log thread,

@@ -90,7 +90,7 @@ class SimulatedCluster {
   void set_store_available(bool is_available);
   void set_store_faults(const StoreFaultOptions& faults);
   /// These two read and replace the store's contents at once. Earlier records, or none, simulate its
-  /// restoration.
+  /// restoration from a backup, and records with another cluster_id a new creation.
   std::vector<ShardRecord> get_records() const;
   void set_records(std::vector<ShardRecord> records);
 

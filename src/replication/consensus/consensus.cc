@@ -76,7 +76,8 @@ class Consensus::Implementation {
     } else if (candidacy_) {
       candidacy_->update_record(record);
     } else if (std::exchange(led_epoch_, record.epoch) < record.epoch &&
-               process_.primary_id == process_.self.id && process_.state == StateCondition::kPresent) {
+               process_.primary_id == process_.self.id && process_.state == StateCondition::kPresent &&
+               !records_.is_record_restored()) {
       candidacy_.emplace(process_, record);
     }
   }
@@ -484,6 +485,24 @@ void Consensus::request_leave() {
 }
 
 bool Consensus::can_leave() const { return implementation_->can_leave(); }
+
+std::optional<LogPosition> Consensus::get_final_commit() const {
+  const ProcessState& process = implementation_->process_;
+  if (!implementation_->primary_ || process.storage == nullptr ||
+      implementation_->records_.is_store_outdated())
+    return std::nullopt;
+  // Until an entry of its own is committed, it does not know what earlier primaries have confirmed.
+  const LogPosition commit = process.log.get_position(process.log.get_commit_index());
+  return commit.epoch == process.get_epoch() ? std::optional(commit) : std::nullopt;
+}
+
+std::optional<ShardRecord> make_final_record(ShardRecord record, const LogPosition& final_commit) {
+  if (record.epoch != final_commit.epoch || record.is_commit_final) return std::nullopt;
+  record.commit_epoch = final_commit.epoch;
+  record.commit_index = final_commit.index;
+  record.is_commit_final = true;
+  return record;
+}
 
 std::string Consensus::request_recovery() { return implementation_->request_recovery(); }
 

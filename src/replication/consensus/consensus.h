@@ -29,10 +29,9 @@ struct ConsensusOptions {
   std::uint64_t max_log_bytes = std::uint64_t{512} << 20;
   /// A checkpoint is due when the log on disk exceeds both this and the last checkpoint's size.
   std::uint64_t checkpoint_log_bytes = std::uint64_t{256} << 20;
-  /// How often a primary with a data directory raises the record's commit position, which exposes directories
-  /// that are restored from older copies. Each write adds a revision to the store
-  /// (journal/replication-check.md).
-  Duration commit_record_interval = std::chrono::minutes(10);
+  /// How often a primary with a data directory raises the record's commit position, which exposes disks that
+  /// are rolled back to older snapshots (journal/restored-backups.md).
+  Duration commit_record_interval = std::chrono::seconds(1);
 };
 
 /// The Buffer of append_entry starts with this many bytes for the protocol, so that it is sent without a
@@ -103,6 +102,9 @@ class Consensus {
   /// current. Only one member at a time gets that permission, so can_leave may never become true.
   void request_leave();
   bool can_leave() const;
+  /// For a primary with a data directory that is about to stop. Returns the position of its last commit, for
+  /// make_final_record, or nothing if it cannot know the shard's. Call no non-const member afterwards.
+  std::optional<LogPosition> get_final_commit() const;
   /// The operator's recovery: continues the shard from this process's log alone, and accepts the loss of
   /// whatever that lacks. It also rewrites a record that was restored from a backup or created anew. Returns
   /// why that is impossible, or an empty string. The shard serves once a second process has joined.
@@ -117,5 +119,9 @@ class Consensus {
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
+
+/// Returns the replacement for `record` that states Consensus::get_final_commit, or nothing if `record` is
+/// final already or of another epoch.
+std::optional<ShardRecord> make_final_record(ShardRecord record, const LogPosition& final_commit);
 
 }  // namespace crpc::replication::detail

@@ -103,16 +103,22 @@ std::string Election::start_recovery() {
   replacement.epoch = std::max(stored->epoch, process_.get_epoch()) +
                       (records_.is_store_outdated() ? kOutdatedStoreEpochGap : 1);
   replacement.primary = process_.self;
+  replacement.is_commit_final = false;
+  replacement.store_id = records_.get_store_id();
   replacement.members = {};
   replacement.members[slot - replacement.addresses.begin()] = process_.self;
   recovery_ = {*stored, replacement, process_.now + 20 * process_.options.election_timeout};
-  repeat_recovery();
+  records_.request_swap(*stored, replacement);
   return {};
 }
 
 void Election::repeat_recovery() {
   if (recovery_ && process_.now >= recovery_->deadline) recovery_.reset();
-  if (recovery_) records_.request_swap(recovery_->expected, recovery_->replacement);
+  if (!recovery_) return;
+  // A late copy of an earlier swap has landed on the restored record.
+  const ShardRecord* stored = records_.get_stored_record();
+  if (records_.is_store_outdated() && stored != nullptr && *stored != recovery_->expected) start_recovery();
+  records_.request_swap(recovery_->expected, recovery_->replacement);
 }
 
 bool Election::is_standby(bool is_applying) const {
@@ -159,14 +165,16 @@ void Election::try_takeover(const ShardRecord& record, bool is_applying) {
     supporters.push_back(voter);
   }
   if (is_takeover_quorum(record, supporters) && find_best_position() >= get_commit_position(record))
-    claim_next_epoch(record, record.members);
+    claim_next_epoch(record, record.members, !has_member_majority(record, supporters));
 }
 
-void Election::claim_next_epoch(const ShardRecord& record, const MemberSet& members) {
+void Election::claim_next_epoch(const ShardRecord& record, const MemberSet& members, bool is_cold_start) {
   ShardRecord replacement = record;
   ++replacement.epoch;
   replacement.primary = process_.self;
   replacement.members = members;
+  // A cold start on copies may be interrupted, and its successor needs the same proof.
+  replacement.is_commit_final = record.is_commit_final && is_cold_start;
   records_.request_swap(record, replacement);
 }
 

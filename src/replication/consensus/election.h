@@ -56,7 +56,7 @@ class Election {
   const ShardRecord* find_eligible_record() const;
   void try_creation(const ShardRecord& record);
   void try_takeover(const ShardRecord& record, bool is_applying);
-  void claim_next_epoch(const ShardRecord& record, const MemberSet& members);
+  void claim_next_epoch(const ShardRecord& record, const MemberSet& members, bool is_cold_start = false);
 
   ProcessState& process_;
   RecordClient& records_;

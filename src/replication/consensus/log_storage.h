@@ -13,6 +13,8 @@ namespace crpc::replication::detail {
 struct RecoveredLog {
   /// Random and nonzero. It is drawn when the directory is first used.
   DirectoryId directory_id = 0;
+  /// Differs in a copy of the directory's files.
+  std::uint32_t instance_id = 0;
   /// The arguments of the last save_epoch, or zero.
   ShardIdentity shard;
   Epoch epoch = 0;

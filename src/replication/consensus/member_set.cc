@@ -9,11 +9,11 @@ std::size_t count_members(const ShardRecord& record) {
   return std::ranges::count_if(record.members, [](const Member& member) { return member.id != 0; });
 }
 
-/// A copy of a directory has the same id, so only a process at the slot's address holds it.
+/// A directory may have several copies, so only a process at the slot's address holds it.
 std::optional<std::size_t> find_held_slot(const ShardRecord& record, const Member& process) {
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     const Member& member = record.members[slot];
-    if (member.directory_id != 0 && member.directory_id == process.directory_id &&
+    if (member.directory_id != 0 && is_same_or_copy(member.directory_id, process.directory_id) &&
         (process.address == member.address || process.address == record.addresses[slot]))
       return slot;
   }
@@ -39,8 +39,14 @@ bool has_member_majority(const ShardRecord& record, std::span<const Member> proc
 
 bool has_all_directories(const ShardRecord& record, std::span<const Member> processes) {
   std::array<bool, kReplicaCount> is_held{};
-  for (const Member& process : processes)
-    if (const std::optional<std::size_t> slot = find_held_slot(record, process)) is_held[*slot] = true;
+  std::size_t copy_count = 0;
+  for (const Member& process : processes) {
+    const std::optional<std::size_t> slot = find_held_slot(record, process);
+    if (!slot) continue;
+    is_held[*slot] = true;
+    if (process.directory_id != record.members[*slot].directory_id) ++copy_count;
+  }
+  if (copy_count > 1 && !record.is_commit_final) return false;
   const std::size_t held_count = std::ranges::count(is_held, true);
   return held_count >= kMajority && held_count == count_members(record);
 }

@@ -14,6 +14,12 @@ using MemberSet = std::array<Member, kReplicaCount>;
 
 inline constexpr std::size_t kMajority = kReplicaCount / 2 + 1;
 
+/// Returns Member::directory_id. `stored_id` is odd and the same in a copy, or both are zero.
+inline DirectoryId make_directory_id(DirectoryId stored_id, std::uint32_t instance_id) {
+  return stored_id << 32 | instance_id;
+}
+inline bool is_same_or_copy(DirectoryId first, DirectoryId second) { return first >> 32 == second >> 32; }
+
 inline bool contains_member(std::span<const Member> members, MemberId id) {
   return id != 0 && std::ranges::any_of(members, [&](const Member& member) { return member.id == id; });
 }
@@ -32,14 +38,15 @@ std::vector<Address> list_addresses(const ShardRecord& record);
 
 /// Whether `processes`, which have distinct addresses, include a majority of the members.
 bool has_member_majority(const ShardRecord& record, std::span<const Member> processes);
-/// Whether they hold the data directories of all members. That tolerates one outdated directory.
+/// Whether they hold the data directories of all members. That tolerates one outdated directory. A copy may
+/// be outdated, so only one of them may be a copy, unless the record's commit position is final.
 bool has_all_directories(const ShardRecord& record, std::span<const Member> processes);
 /// Whether the best log among `processes` has every committed entry, and no earlier epoch commits without
 /// them.
 inline bool is_takeover_quorum(const ShardRecord& record, std::span<const Member> processes) {
   return has_member_majority(record, processes) || has_all_directories(record, processes);
 }
-/// Whether `process` is a member, or holds a member's data directory.
+/// Whether `process` is a member, or holds a member's data directory or a copy of it.
 bool may_take_over(const ShardRecord& record, const Member& process);
 
 }  // namespace crpc::replication::detail::agreement

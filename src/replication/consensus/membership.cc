@@ -37,11 +37,15 @@ void Membership::handle_tick() {
   if (phase_ != Phase::kSwapSent) return;
   ShardRecord replacement = record_;
   replacement.members = new_members_;
+  replacement.is_commit_final = false;
   records_.request_swap(record_, replacement);
 }
 
 void Membership::refresh_commit_position() {
-  if (process_.storage != nullptr && process_.now - record_time_ >= process_.options.commit_record_interval &&
+  // All shards of a service together write at most 100 times per second.
+  const Duration interval = std::max<Duration>(process_.options.commit_record_interval,
+                                               record_.shard_count * std::chrono::milliseconds(10));
+  if (process_.storage != nullptr && process_.now - record_time_ >= interval &&
       process_.log.get_commit_index() > record_.commit_index && records_.get_error().empty())
     records_.request_swap(record_, record_);
 }

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "replication/consensus/member_set.h"
+
 namespace crpc::replication::detail::agreement {
 
 ProcessState::ProcessState(const ConsensusOptions& consensus_options, ConsensusHost& consensus_host,
@@ -9,7 +11,8 @@ ProcessState::ProcessState(const ConsensusOptions& consensus_options, ConsensusH
     : options(consensus_options),
       host(consensus_host),
       storage(log_storage),
-      self{options.address, options.member_id, recovered.directory_id},
+      self{options.address, options.member_id,
+           make_directory_id(recovered.directory_id, recovered.instance_id)},
       shard(recovered.epoch > 0 ? recovered.shard : ShardIdentity{0, options.shard_index}),
       version{recovered.epoch, 0},
       state(recovered.checkpoint.index > 0 || recovered.checkpoint_bytes > 0 ? StateCondition::kLoading

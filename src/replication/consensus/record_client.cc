@@ -21,7 +21,7 @@ Duration get_retry_interval(const ConsensusOptions& options, int attempt_count) 
 }  // namespace
 
 const ShardRecord* RecordClient::get_current_record() const {
-  return record_ && get_version(*record_) >= process_.version ? &*record_ : nullptr;
+  return record_ && get_version(*record_) >= process_.version && !is_record_restored() ? &*record_ : nullptr;
 }
 
 void RecordClient::request_swap(const ShardRecord& expected, const ShardRecord& replacement) {
@@ -54,12 +54,15 @@ bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {
   while (!requests_.empty() && requests_.front().id < id) requests_.pop_front();
   if (!requests_.empty() && requests_.front().id == id) {
     stored_record_ = record != nullptr ? std::optional(*record) : std::nullopt;
+    store_id_ = reply.store_id;
+    if (record != nullptr) restored_store_id_.reset();
     outdated_reason_ = explain_outdated_store(requests_.front().known_version);
     request_error_.clear();
     confirmation_time_ = requests_.front().send_time;
     requests_.pop_front();
   }
   if (record == nullptr || !is_own_shard(*record)) return false;
+  if (record->store_id != reply.store_id) restored_store_id_ = record->store_id;
   const bool is_same_cluster = record_ && record_->cluster_id == record->cluster_id;
   if (is_same_cluster && get_version(*record) <= get_version(*record_)) return false;
   record_ = *record;
@@ -104,7 +107,13 @@ std::string RecordClient::explain_outdated_store(const RecordVersion& known_vers
   if (record_ && record_->epoch > 0 && get_version(*record_) == get_version(*stored_record_) &&
       *record_ != *stored_record_)
     return fmt::format("the store is outdated: it has written revision {} twice", record_->revision);
-  if (known_version.epoch == 0 || get_version(*stored_record_) >= known_version) return {};
+  if (known_version.epoch == 0 || get_version(*stored_record_) >= known_version) {
+    if (stored_record_->store_id == store_id_) return {};
+    return fmt::format(
+        "the store was restored from a backup or copied, so revision {} may not be the shard's last record. "
+        "Run 'crpc shard recover'",
+        stored_record_->revision);
+  }
   return fmt::format(
       "the store is outdated: its record has epoch {} and revision {}, but the replicas know epoch {}{}",
       stored_record_->epoch, stored_record_->revision, known_version.epoch,

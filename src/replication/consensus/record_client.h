@@ -21,10 +21,12 @@ class RecordClient {
 
   /// The newest record of this shard that any reply had, or null.
   const ShardRecord* get_record() const { return record_ ? &*record_ : nullptr; }
-  /// As get_record, but null if a newer record is known to exist.
+  /// As get_record, but null if a newer record is known to exist, or may have been lost in a restore.
   const ShardRecord* get_current_record() const;
   /// What the store held at the last reply, even if that is outdated or of another cluster. Null if nothing.
   const ShardRecord* get_stored_record() const { return stored_record_ ? &*stored_record_ : nullptr; }
+  StoreId get_store_id() const { return store_id_; }
+  bool is_record_restored() const { return record_ && record_->store_id == restored_store_id_; }
   /// When the last request that the store has answered was sent.
   RunTime get_confirmation_time() const { return confirmation_time_; }
   bool is_store_outdated() const { return !outdated_reason_.empty(); }
@@ -61,6 +63,10 @@ class RecordClient {
   ProcessState& process_;
   std::optional<ShardRecord> record_;
   std::optional<ShardRecord> stored_record_;
+  /// Of the reply that had `stored_record_`.
+  StoreId store_id_ = 0;
+  /// The `store_id` of a record that came from a store with another one.
+  std::optional<StoreId> restored_store_id_;
   std::string request_error_;
   std::string outdated_reason_;
   /// The latest requests, none of which is older than an answered one.

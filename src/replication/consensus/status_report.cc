@@ -25,8 +25,12 @@ std::string describe_missing_members(const ShardRecord& record, std::span<const 
     const char* condition = "does not respond";
     if (process != nullptr && member.id == 0) {
       condition = "is joining";
+    } else if (process != nullptr && !may_take_over(record, *process)) {
+      condition = "has restarted without its data";
     } else if (process != nullptr) {
-      condition = may_take_over(record, *process) ? "has restarted" : "has restarted without its data";
+      condition = process->directory_id == member.directory_id
+                      ? "has restarted"
+                      : "has restarted on a copy of its data directory";
     }
     parts.push_back(fmt::format("{} {}", address.to_string(), condition));
   }

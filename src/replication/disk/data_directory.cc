@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "replication/disk/checkpoint_file.h"
+#include "replication/disk/instance_marker.h"
 #include "replication/disk/segment_writer.h"
 #include "replication/disk/task_thread.h"
 #include "util/entropy.h"
@@ -15,11 +16,15 @@
 namespace crpc::replication::detail {
 namespace {
 
+/// A renewal of the InstanceMarker takes four system calls, which is too much for each group.
+constexpr Duration kMarkerRenewalInterval = std::chrono::milliseconds(10);
+
 /// Every ordered operation is one record of one append-only log, so a crash leaves a prefix of them.
 class DataDirectory final : public LogStorage {
  public:
   DataDirectory(std::shared_ptr<FileSystem> files, std::unique_ptr<DiskExecutor> executor,
-                std::function<void()> wake, DirectoryId new_directory_id, std::uint64_t segment_bytes)
+                std::function<void()> wake, DirectoryId new_directory_id, std::uint64_t segment_bytes,
+                Duration marker_renewal_interval)
       : files_(std::move(files)), wake_(std::move(wake)), executor_(std::move(executor)) {
     lock_ = files_->try_lock_file("lock");
     if (!lock_)
@@ -28,7 +33,9 @@ class DataDirectory final : public LogStorage {
     if (replayed.segments.max_indexes.empty()) replayed.segments.directory_id = new_directory_id;
     const StoredState state = replayed.segments.state;
     directory_id_ = replayed.segments.directory_id;
+    marker_.emplace(*files_, marker_renewal_interval);
     recovered_log_ = {directory_id_,
+                      marker_->get_id(),
                       {state.cluster_id, state.shard_index},
                       state.epoch,
                       {state.checkpoint_epoch, state.checkpoint_index},
@@ -176,6 +183,7 @@ class DataDirectory final : public LogStorage {
   void write_next_group() {
     take_group();
     if (group_.empty()) return;
+    marker_->renew_file();
     for (const Operation& operation : group_) {
       if (const auto* indexed = std::get_if<IndexedEntry>(&operation)) {
         segment_writer_->add_entry(indexed->index, indexed->entry);
@@ -222,6 +230,7 @@ class DataDirectory final : public LogStorage {
   int requested_chunk_count_ = 0;
 
   // DiskLane::kLog.
+  std::optional<InstanceMarker> marker_;
   std::optional<SegmentWriter> segment_writer_;
   std::vector<Operation> group_;
 
@@ -263,15 +272,15 @@ class ThreadExecutor final : public DiskExecutor {
 std::unique_ptr<LogStorage> open_log_storage(const std::string& path, std::function<void()> wake) {
   return open_log_storage(create_directory(path), std::make_unique<ThreadExecutor>(), std::move(wake),
                           crpc::detail::draw_random<DirectoryId>(crpc::detail::fill_from_system_entropy) | 1,
-                          kDefaultSegmentBytes);
+                          kDefaultSegmentBytes, kMarkerRenewalInterval);
 }
 
 std::unique_ptr<LogStorage> open_log_storage(std::shared_ptr<FileSystem> files,
                                              std::unique_ptr<DiskExecutor> executor,
                                              std::function<void()> wake, DirectoryId new_directory_id,
-                                             std::uint64_t segment_bytes) {
+                                             std::uint64_t segment_bytes, Duration marker_renewal_interval) {
   return std::make_unique<DataDirectory>(std::move(files), std::move(executor), std::move(wake),
-                                         new_directory_id, segment_bytes);
+                                         new_directory_id, segment_bytes, marker_renewal_interval);
 }
 
 }  // namespace crpc::replication::detail

@@ -10,6 +10,9 @@
 
 namespace crpc::replication::detail {
 
+/// Tells a file from its copies. It is below 2^30.
+using InstanceId = std::uint32_t;
+
 /// An open file. It stays usable after it is renamed or removed. Every function blocks, and throws Error with
 /// the path and the cause.
 class File {
@@ -24,6 +27,11 @@ class File {
   virtual void truncate(std::uint64_t size) = 0;
   /// Makes the contents and the size durable, but not the name.
   virtual void sync_data() = 0;
+
+  /// A rename, a remount, chown and chmod keep the value. A copy gets an unrelated one, even if it overwrites
+  /// another file in place, and so does a file that is written. A snapshot of the disk keeps it.
+  virtual InstanceId get_instance_id() = 0;
+  virtual void set_instance_id(InstanceId id) = 0;
 };
 
 enum class OpenMode : std::uint8_t { kRead, kUpdate, kCreateEmpty };
@@ -62,13 +70,6 @@ inline std::string read_small_file(File& file, std::size_t max_bytes, const std:
   std::string contents(size, '\0');
   file.read_bytes(0, std::as_writable_bytes(std::span(contents)));
   return contents;
-}
-
-/// Creates the file `name` with durable `contents`. The name is not durable yet.
-inline void write_small_file(FileSystem& file_system, const std::string& name, ByteView contents) {
-  const std::unique_ptr<File> file = file_system.open_file(name, OpenMode::kCreateEmpty);
-  file->write_bytes(0, std::span(&contents, 1));
-  file->sync_data();
 }
 
 }  // namespace crpc::replication::detail

@@ -5,18 +5,25 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <climits>
 #include <filesystem>
 #include <system_error>
 
+#include "crypto/crc32c.h"
 #include "replication/disk/file_system.h"
 #include "util/file_descriptor.h"
+#include "wire/integer.h"
 
 namespace crpc::replication::detail {
 namespace {
 
 using crpc::detail::FileDescriptor;
+using crpc::detail::WireInteger;
+
+/// Keeps a modification time in the years 1970 to 2004, which every file system can store.
+constexpr std::uint32_t kInstanceIdMask = (1U << 30) - 1;
 
 [[noreturn]] void throw_file_error(std::string_view action, const std::string& path, int error_number) {
   throw Error(fmt::format("cannot {} {}: {}", action, path, std::generic_category().message(error_number)));
@@ -30,6 +37,18 @@ auto run_system_call(std::string_view action, const std::string& path, SystemCal
     if (result >= 0) return result;
     if (errno != EINTR) throw_file_error(action, path, errno);
   }
+}
+
+/// Returns a hash of what no copy can preserve: the inode's birth time, or without one its number. The birth
+/// time is preferred, because inode numbers are reused at once, and some file systems renumber at each mount.
+std::uint32_t hash_inode(const struct statx& attributes) {
+  const bool has_birth_time = (attributes.stx_mask & STATX_BTIME) != 0 && attributes.stx_btime.tv_sec != 0;
+  const WireInteger<8> value = has_birth_time
+                                   ? static_cast<std::uint64_t>(attributes.stx_btime.tv_sec) * 1'000'000'000 +
+                                         attributes.stx_btime.tv_nsec
+                                   : std::uint64_t{attributes.stx_ino};
+  const auto checksum = crpc::detail::compute_crc32c({crpc::detail::get_layout_bytes(value)});
+  return *crpc::detail::read_layout<WireInteger<4>>(checksum);
 }
 
 class PosixFile final : public File {
@@ -84,7 +103,30 @@ class PosixFile final : public File {
     run_system_call("sync", path_, [&] { return fdatasync(descriptor_.get()); });
   }
 
+  // The id is the modification time minus hash_inode. That is metadata, which a journaling file system orders
+  // before a later rename without a sync.
+  InstanceId get_instance_id() override {
+    const struct statx attributes = read_attributes();
+    return (static_cast<std::uint32_t>(attributes.stx_mtime.tv_sec) - hash_inode(attributes)) &
+           kInstanceIdMask;
+  }
+
+  void set_instance_id(InstanceId id) override {
+    const std::array<timespec, 2> times{
+        {{0, UTIME_OMIT}, {(id + hash_inode(read_attributes())) & kInstanceIdMask, 0}}};
+    run_system_call("set the modification time of", path_,
+                    [&] { return futimens(descriptor_.get(), times.data()); });
+  }
+
  private:
+  struct statx read_attributes() const {
+    struct statx attributes {};
+    run_system_call("get the attributes of", path_, [&] {
+      return statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_MTIME | STATX_BTIME, &attributes);
+    });
+    return attributes;
+  }
+
   FileDescriptor descriptor_;
   std::string path_;
 };

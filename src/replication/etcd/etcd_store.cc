@@ -9,12 +9,21 @@
 #include "replication/etcd/hedged_http_client.h"
 #include "replication/store/record_format.h"
 #include "replication/store/store_request.h"
+#include "util/entropy.h"
 
 namespace crpc::replication {
 namespace detail {
 namespace {
 
 using nlohmann::json;
+
+constexpr const char* kTransactionPath = "v3/kv/txn";
+/// No escaped service name has a dot.
+constexpr const char* kIdentityKey = "/crpc/.identity";
+/// A new or restored cluster starts at a Raft index of about 10. The identity of a new one is rewritten until
+/// it is well beyond that.
+constexpr std::uint64_t kMinRaftIndex = 40;
+constexpr int kMaxAttempts = 100;
 
 std::string encode_base64(std::string_view bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
@@ -34,61 +43,177 @@ std::string decode_base64(std::string_view text) {
   return bytes;
 }
 
-/// Returns the body of a Txn request. Its only or last operation reads the result.
-json make_transaction(const StoreRequest& request) {
-  const std::string service_key = "/crpc/" + escape_service_name(request.service);
-  const std::string key = encode_base64(
-      service_key + "/" + (request.shard_index ? format_record_name(*request.shard_index) : ""));
-  json range = {{"key", key}};
-  if (!request.shard_index) range["range_end"] = encode_base64(service_key + static_cast<char>('/' + 1));
-  const json read = {{"request_range", range}};
-  if (!request.replacement) return {{"success", json::array({read})}};
+/// The gateway writes 64-bit integers as strings, and omits zeros.
+std::uint64_t parse_integer(const json& object, const char* name) {
+  return json::parse(object.value(name, "0")).get<std::uint64_t>();
+}
 
-  json comparison = {{"key", key}, {"result", "EQUAL"}};
+json make_read(const std::string& key) { return {{"request_range", {{"key", encode_base64(key)}}}}; }
+
+json make_write(const std::string& key, std::string_view value) {
+  return {{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
+}
+
+/// Returns a Txn request. Its last two operations read kIdentityKey and the result.
+HttpRequest make_transaction(const StoreRequest& request) {
+  const std::string service_key = "/crpc/" + escape_service_name(request.service);
+  const std::string key =
+      service_key + "/" + (request.shard_index ? format_record_name(*request.shard_index) : "");
+  json read = make_read(key);
+  if (!request.shard_index)
+    read["request_range"]["range_end"] = encode_base64(service_key + static_cast<char>('/' + 1));
+  const json reads = json::array({make_read(kIdentityKey), read});
+  if (!request.replacement) return {kTransactionPath, json{{"success", reads}}.dump()};
+
+  json comparison = {{"key", encode_base64(key)}, {"result", "EQUAL"}};
   if (request.expected) {
     comparison.update({{"target", "VALUE"}, {"value", encode_base64(encode_record(*request.expected))}});
   } else {
     comparison.update({{"target", "CREATE"}, {"create_revision", "0"}});
   }
-  const json write = {
-      {"request_put", {{"key", key}, {"value", encode_base64(encode_record(*request.replacement))}}}};
-  return {{"compare", json::array({comparison})},
-          {"success", json::array({write, read})},
-          {"failure", json::array({read})}};
+  json success = reads;
+  success.insert(success.begin(), make_write(key, encode_record(*request.replacement)));
+  return {kTransactionPath,
+          json{{"compare", json::array({comparison})}, {"success", success}, {"failure", reads}}.dump()};
 }
 
-StoreReply parse_transaction_reply(const HttpResult& result) {
-  if (!result.error.empty()) return {.error = "no etcd member answered: " + result.error};
-  try {
-    const json document = json::parse(result.body);
-    const json& responses = document.at("responses");
-    StoreReply reply;
-    for (const json& pair :
-         responses.at(responses.size() - 1).at("response_range").value("kvs", json::array())) {
-      reply.records.push_back(decode_record(decode_base64(pair.value("value", "")),
-                                            "etcd:" + decode_base64(pair.value("key", ""))));
-    }
-    return reply;
-  } catch (const json::exception& error) {
-    return {.error = fmt::format("the reply of etcd is not a transaction response: {}", error.what())};
-  } catch (const Error& error) {
-    return {.error = error.what()};
+/// `offset` counts the responses of a Txn from the end.
+json get_key_values(const json& document, std::size_t offset) {
+  const json& responses = document.at("responses");
+  return responses.at(responses.size() - offset).at("response_range").value("kvs", json::array());
+}
+
+/// The value of kIdentityKey. All is zero if the key is missing.
+struct StoreIdentity {
+  StoreId id = 0;
+  std::uint64_t cluster_id = 0;
+  /// An index of etcd's Raft log that precedes the key's last write.
+  std::uint64_t raft_index = 0;
+  /// Of that write.
+  std::uint64_t mod_revision = 0;
+};
+
+StoreIdentity parse_identity(const json& document) {
+  const json pairs = get_key_values(document, 2);
+  if (pairs.empty()) return {};
+  const json value = json::parse(decode_base64(pairs[0].value("value", "")));
+  return {value.at("id"), value.at("cluster_id"), value.at("raft_index"),
+          parse_integer(pairs[0], "mod_revision")};
+}
+
+StoreReply parse_store_reply(const StoreRequest& request, const json& document) {
+  StoreReply reply{.store_id = parse_identity(document).id};
+  for (const json& pair : get_key_values(document, 1)) {
+    reply.records.push_back(decode_record(decode_base64(pair.value("value", "")),
+                                          "etcd:" + decode_base64(pair.value("key", ""))));
+    // Each swap adds 1 to both. Their difference changes when another program puts an earlier value back.
+    if (request.shard_index) reply.store_id += parse_integer(pair, "version") - reply.records.back().revision;
   }
+  return reply;
+}
+
+/// Returns what should replace `identity`, given the Status of a member that has applied its last write.
+///
+/// A restored snapshot keeps the keys and their revisions, and with the same flags also the cluster id. But
+/// its Raft log starts again at index 1.
+std::optional<StoreIdentity> renew_identity(const StoreIdentity& identity, const json& status) {
+  StoreIdentity renewed{identity.id, parse_integer(status.at("header"), "cluster_id"),
+                        parse_integer(status, "raftIndex"), identity.mod_revision};
+  if (identity.id == 0 || renewed.cluster_id != identity.cluster_id ||
+      renewed.raft_index <= identity.raft_index) {
+    renewed.id = crpc::detail::draw_random<StoreId>(crpc::detail::fill_from_system_entropy) | 1;
+  } else if (identity.raft_index >= kMinRaftIndex && renewed.raft_index < 2 * identity.raft_index) {
+    return std::nullopt;
+  }
+  return renewed;
+}
+
+HttpRequest make_identity_write(const StoreIdentity& identity) {
+  const json comparison = {{"key", encode_base64(kIdentityKey)},
+                           {"result", "EQUAL"},
+                           {"target", "MOD"},
+                           {"mod_revision", std::to_string(identity.mod_revision)}};
+  const json value = {
+      {"id", identity.id}, {"cluster_id", identity.cluster_id}, {"raft_index", identity.raft_index}};
+  return {kTransactionPath, json{{"compare", json::array({comparison})},
+                                 {"success", json::array({make_write(kIdentityKey, value.dump())})}}
+                                .dump()};
 }
 
 class EtcdStore final : public RequestStore {
  public:
   EtcdStore(const std::vector<std::string>& member_urls, const EtcdOptions& options)
-      : client_(member_urls, options, make_transaction({.service = "", .shard_index = 0}).dump()) {}
+      : retained_revisions_(options.retained_revisions),
+        client_(member_urls, options, make_transaction({.service = "", .shard_index = 0})) {}
 
  private:
+  struct Operation {
+    StoreRequest request;
+    ReplyCallback callback;
+    int attempt_count = 0;
+  };
+  using SharedOperation = std::shared_ptr<Operation>;
+
   void submit_request(StoreRequest request, ReplyCallback callback) override {
-    client_.post_request(make_transaction(request).dump(),
-                         [callback = std::move(callback)](const HttpResult& result) {
-                           callback(parse_transaction_reply(result));
-                         });
+    run_transaction(std::make_shared<Operation>(Operation{std::move(request), std::move(callback)}));
   }
 
+  /// Passes the response to `handle_response`, or an error to the operation's callback.
+  template <class HandleResponse>
+  void post_request(const SharedOperation& operation, const HttpRequest& request,
+                    HandleResponse handle_response) {
+    client_.post_request(request, [operation, handle_response](const HttpResult& result) {
+      if (!result.error.empty())
+        return operation->callback({.error = "no etcd member answered: " + result.error});
+      try {
+        handle_response(json::parse(result.body));
+      } catch (const json::exception& error) {
+        operation->callback(
+            {.error = fmt::format("the reply of etcd is not a transaction response: {}", error.what())});
+      } catch (const Error& error) {
+        operation->callback({.error = error.what()});
+      }
+    });
+  }
+
+  /// A write takes one round trip, because a takeover waits for it. It is always decided on a read.
+  void run_transaction(const SharedOperation& operation) {
+    if (++operation->attempt_count > kMaxAttempts)
+      return operation->callback(
+          {.error = fmt::format("no etcd member has confirmed the key {} in {} attempts", kIdentityKey,
+                                kMaxAttempts)});
+    post_request(operation, make_transaction(operation->request), [this, operation](const json& document) {
+      StoreReply reply = parse_store_reply(operation->request, document);
+      if (!operation->request.replacement)
+        return verify_identity(operation, parse_identity(document), std::move(reply));
+      for (const json& pair : get_key_values(document, 1))
+        compact_history(parse_integer(pair, "mod_revision"));
+      operation->callback(std::move(reply));
+    });
+  }
+
+  void verify_identity(const SharedOperation& operation, const StoreIdentity& identity, StoreReply reply) {
+    post_request(operation, {"v3/maintenance/status", "{}"},
+                 [this, operation, identity, reply = std::move(reply)](const json& status) {
+                   if (parse_integer(status.at("header"), "revision") < identity.mod_revision)
+                     return run_transaction(operation);
+                   const std::optional<StoreIdentity> renewed = renew_identity(identity, status);
+                   if (!renewed) return operation->callback(reply);
+                   post_request(operation, make_identity_write(*renewed),
+                                [this, operation](const json&) { run_transaction(operation); });
+                 });
+  }
+
+  /// Only the writers of a few revisions compact, so processes need no coordination.
+  void compact_history(std::uint64_t revision) {
+    if (retained_revisions_ == 0 || revision % retained_revisions_ != 0 || revision == retained_revisions_)
+      return;
+    client_.post_request(
+        {"v3/kv/compaction", json{{"revision", std::to_string(revision - retained_revisions_)}}.dump()},
+        [](const HttpResult&) {});
+  }
+
+  const std::uint64_t retained_revisions_;
   HedgedHttpClient client_;
 };
 
@@ -105,7 +230,7 @@ std::vector<std::string> parse_member_urls(std::string_view members, const EtcdO
     const bool has_scheme = member.starts_with("http://") || member.starts_with("https://");
     const std::string_view default_scheme = has_tls_files ? "https://" : "http://";
     const std::optional<std::string> url =
-        make_url(fmt::format("{}{}", has_scheme ? "" : default_scheme, member), "/v3/kv/txn");
+        make_url(fmt::format("{}{}", has_scheme ? "" : default_scheme, member));
     if (!url) throw Error(fmt::format("invalid etcd member '{}'; expected HOST:PORT", member));
     urls.push_back(*url);
   }

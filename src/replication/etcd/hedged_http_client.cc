@@ -40,7 +40,7 @@ void check_readable(const std::string& path) {
 
 }  // namespace
 
-std::optional<std::string> make_url(const std::string& origin, const std::string& path) {
+std::optional<std::string> make_url(const std::string& origin) {
   const std::unique_ptr<CURLU, CurlDeleter<curl_url_cleanup>> url(curl_url());
   const auto get_part = [&](CURLUPart part) -> std::optional<std::string> {
     char* text = nullptr;
@@ -48,8 +48,7 @@ std::optional<std::string> make_url(const std::string& origin, const std::string
     return std::unique_ptr<char, CurlDeleter<curl_free>>(text).get();
   };
   if (!url || curl_url_set(url.get(), CURLUPART_URL, origin.c_str(), 0) != CURLUE_OK ||
-      !get_part(CURLUPART_PORT) || get_part(CURLUPART_USER) || get_part(CURLUPART_PATH) != "/" ||
-      curl_url_set(url.get(), CURLUPART_PATH, path.c_str(), 0) != CURLUE_OK) {
+      !get_part(CURLUPART_PORT) || get_part(CURLUPART_USER) || get_part(CURLUPART_PATH) != "/") {
     return std::nullopt;
   }
   return get_part(CURLUPART_URL);
@@ -57,8 +56,8 @@ std::optional<std::string> make_url(const std::string& origin, const std::string
 
 class HedgedHttpClient::Loop {
  public:
-  Loop(const std::vector<std::string>& urls, const EtcdOptions& options, std::string keepalive_body)
-      : options_(options), keepalive_body_(std::move(keepalive_body)) {
+  Loop(const std::vector<std::string>& urls, const EtcdOptions& options, HttpRequest keepalive)
+      : options_(options), keepalive_(std::move(keepalive)) {
     for (const std::string& path : {options.ca_file, options.certificate_file, options.key_file}) {
       check_readable(path);
     }
@@ -73,10 +72,10 @@ class HedgedHttpClient::Loop {
         crpc::detail::start_thread("crpc-etcd", [this](const std::stop_token& stop) { run_loop(stop); });
   }
 
-  void post_request(std::string body, ResultCallback callback) {
+  void post_request(HttpRequest request, ResultCallback callback) {
     const std::lock_guard lock(mutex_);
     new_requests_.push_back(std::make_shared<Request>(
-        Request{std::move(body), std::move(callback), get_time() + options_.timeout}));
+        Request{std::move(request), std::move(callback), get_time() + options_.timeout}));
     curl_multi_wakeup(multi_.get());
   }
 
@@ -89,7 +88,7 @@ class HedgedHttpClient::Loop {
   };
 
   struct Request {
-    std::string body;
+    HttpRequest http;
     /// Empty in a keepalive, and after completion.
     ResultCallback callback;
     TimePoint deadline;
@@ -157,8 +156,7 @@ class HedgedHttpClient::Loop {
     const TimePoint now = get_time();
     for (std::size_t index = 0; index < servers_.size(); ++index) {
       if (now < servers_[index].keepalive_time) continue;
-      start_attempt(std::make_shared<Request>(Request{keepalive_body_, nullptr, now + options_.timeout}),
-                    index);
+      start_attempt(std::make_shared<Request>(Request{keepalive_, nullptr, now + options_.timeout}), index);
     }
     return std::ranges::min_element(servers_, {}, &Server::keepalive_time)->keepalive_time;
   }
@@ -181,8 +179,9 @@ class HedgedHttpClient::Loop {
   void set_attempt_options(Attempt& attempt) const {
     CURL* handle = attempt.handle.get();
     const auto timeout = std::chrono::ceil<milliseconds>(attempt.request->deadline - get_time());
-    curl_easy_setopt(handle, CURLOPT_URL, servers_[attempt.server_index].url.c_str());
-    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, attempt.request->body.c_str());
+    curl_easy_setopt(handle, CURLOPT_URL,
+                     (servers_[attempt.server_index].url + attempt.request->http.path).c_str());
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, attempt.request->http.body.c_str());
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
     curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max<long>(timeout.count(), 1));
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
@@ -247,7 +246,7 @@ class HedgedHttpClient::Loop {
   }
 
   EtcdOptions options_;
-  std::string keepalive_body_;
+  HttpRequest keepalive_;
   std::unique_ptr<CURLM, CurlDeleter<curl_multi_cleanup>> multi_;
   std::vector<Server> servers_;
   std::size_t preferred_server_index_ = 0;
@@ -260,13 +259,13 @@ class HedgedHttpClient::Loop {
 };
 
 HedgedHttpClient::HedgedHttpClient(const std::vector<std::string>& urls, const EtcdOptions& options,
-                                   std::string keepalive_body)
-    : loop_(std::make_unique<Loop>(urls, options, std::move(keepalive_body))) {}
+                                   HttpRequest keepalive)
+    : loop_(std::make_unique<Loop>(urls, options, std::move(keepalive))) {}
 
 HedgedHttpClient::~HedgedHttpClient() = default;
 
-void HedgedHttpClient::post_request(std::string body, ResultCallback callback) {
-  loop_->post_request(std::move(body), std::move(callback));
+void HedgedHttpClient::post_request(HttpRequest request, ResultCallback callback) {
+  loop_->post_request(std::move(request), std::move(callback));
 }
 
 }  // namespace crpc::replication::detail

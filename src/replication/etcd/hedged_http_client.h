@@ -16,8 +16,14 @@ struct HttpResult {
   std::string body;
 };
 
-/// Returns `origin` with `path`, or nothing unless `origin` is SCHEME://HOST:PORT.
-std::optional<std::string> make_url(const std::string& origin, const std::string& path);
+struct HttpRequest {
+  /// Without the leading slash.
+  std::string path;
+  std::string body;
+};
+
+/// Returns `origin` with the path "/", or nothing unless `origin` is SCHEME://HOST:PORT.
+std::optional<std::string> make_url(const std::string& origin);
 
 /// POSTs idempotent requests to equivalent servers, from a thread of its own. A request goes to the server
 /// that answered last, and to further ones while it has no answer. The first answer counts.
@@ -25,14 +31,13 @@ class HedgedHttpClient {
  public:
   using ResultCallback = std::function<void(const HttpResult&)>;
 
-  /// Posts `keepalive_body` to each server whose connection is idle. Throws Error.
-  HedgedHttpClient(const std::vector<std::string>& urls, const EtcdOptions& options,
-                   std::string keepalive_body);
+  /// Posts `keepalive` to each server whose connection is idle. Throws Error.
+  HedgedHttpClient(const std::vector<std::string>& urls, const EtcdOptions& options, HttpRequest keepalive);
   /// Waits for a running callback, and drops the others.
   ~HedgedHttpClient();
 
-  /// Thread-safe.
-  void post_request(std::string body, ResultCallback callback);
+  /// Thread-safe, and callbacks may call it.
+  void post_request(HttpRequest request, ResultCallback callback);
 
  private:
   class Loop;

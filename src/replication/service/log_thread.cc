@@ -2,11 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "crpc/replication/sharded_session.h"
 #include "endpoint/default_log.h"
 #include "util/exception_text.h"
 
 namespace crpc::replication::detail {
+namespace {
+
+constexpr Duration kFinalCommitTimeout = std::chrono::seconds(2);
+
+}  // namespace
 
 LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
                      const ShardAssignment& assignment, ReplicaHost& host)
@@ -58,7 +65,32 @@ void LogThread::start() {
 
 void LogThread::shut_down() {
   state_tasks_.clear();
-  if (!has_failed()) leave_shard("the replica was stopped");
+  if (has_failed()) return;
+  const std::optional<LogPosition> final_commit = consensus_->get_final_commit();
+  const ShardRecord record = final_commit ? *consensus_->get_record() : ShardRecord{};
+  leave_shard("the replica was stopped");
+  // A simulated stop is a crash.
+  if (final_commit && host_.has_threads()) store_final_commit(record, *final_commit);
+}
+
+void LogThread::store_final_commit(ShardRecord record, const LogPosition& final_commit) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kFinalCommitTimeout;
+  // A swap fails if an earlier one of this primary, or of the operator, has landed first.
+  while (const std::optional<ShardRecord> replacement = make_final_record(record, final_commit)) {
+    const auto promise = std::make_shared<std::promise<StoreReply>>();
+    std::future<StoreReply> future = promise->get_future();
+    options_.store->compare_and_swap(service_, record, *replacement,
+                                     [promise](StoreReply reply) { promise->set_value(std::move(reply)); });
+    const StoreReply reply =
+        future.wait_until(deadline) == std::future_status::ready ? future.get() : StoreReply{};
+    if (reply.records.empty() || reply.records.front().cluster_id != record.cluster_id ||
+        reply.records.front().revision <= record.revision) {
+      return write_log(LogLevel::kWarning,
+                       "the store has not recorded the last commit, so copies of the data directories would "
+                       "need 'crpc shard recover'");
+    }
+    record = reply.records.front();
+  }
 }
 
 void LogThread::leave_shard(const std::string& reason) {

@@ -88,6 +88,8 @@ class LogThread final : private ConsensusHost {
   void publish_status(TimePoint now);
   void fail_replica(const std::string& reason);
   /// Takes no further part in the shard, and frees the log and the data directory.
+  /// Blocks.
+  void store_final_commit(ShardRecord record, const LogPosition& final_commit);
   void leave_shard(const std::string& reason);
   void write_log(LogLevel level, std::string_view message) const;
   bool has_failed() const { return !failure_.empty(); }

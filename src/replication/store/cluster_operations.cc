@@ -11,15 +11,15 @@
 namespace crpc::replication {
 namespace {
 
-/// Passes a callback to `send_request`, and returns the records of its reply. Throws StoreError.
+/// Passes a callback to `send_request`, and returns its reply. Throws StoreError.
 template <class SendRequest>
-std::vector<ShardRecord> wait_for_records(SendRequest send_request) {
+StoreReply wait_for_reply(SendRequest send_request) {
   const auto promise = std::make_shared<std::promise<StoreReply>>();
   std::future<StoreReply> future = promise->get_future();
   send_request([promise](StoreReply reply) { promise->set_value(std::move(reply)); });
   StoreReply reply = future.get();
   if (!reply.error.empty()) throw StoreError(reply.error);
-  return std::move(reply.records);
+  return reply;
 }
 
 bool has_same_layout(const ShardRecord& first, const ShardRecord& second) {
@@ -39,7 +39,7 @@ bool has_member_at(const ShardRecord& record, const Address& address) {
 }  // namespace
 
 std::vector<ShardRecord> list_shards(ConfigurationStore& store, std::string_view service) {
-  return wait_for_records([&](auto callback) { store.list_records(service, callback); });
+  return wait_for_reply([&](auto callback) { store.list_records(service, callback); }).records;
 }
 
 std::vector<ShardRecord> create_cluster(ConfigurationStore& store, std::string_view service,
@@ -58,15 +58,17 @@ std::vector<ShardRecord> create_cluster(ConfigurationStore& store, std::string_v
 
   // Records are written in order, so an interrupted creation leaves a prefix. Any other gap is a lost record,
   // whose shard may have data.
-  const std::vector<ShardRecord> existing_records = list_shards(store, service);
+  const StoreReply listing = wait_for_reply([&](auto callback) { store.list_records(service, callback); });
+  const std::vector<ShardRecord>& existing_records = listing.records;
   if (existing_records.size() >= records.size()) throw_conflict(existing_records.front());
   for (std::size_t index = 0; index < records.size(); ++index) {
     ShardRecord& record = records[index];
+    record.store_id = listing.store_id;
     if (!existing_records.empty()) record.cluster_id = existing_records.front().cluster_id;
     const std::vector<ShardRecord> stored =
         index < existing_records.size()
             ? std::vector{existing_records[index]}
-            : wait_for_records([&](auto callback) { store.create_record(service, record, callback); });
+            : wait_for_reply([&](auto callback) { store.create_record(service, record, callback); }).records;
     if (stored.empty())
       throw StoreError(fmt::format("the record of shard {} was removed at its creation", index));
     if (stored.front().shard_index != index || !has_same_layout(stored.front(), record)) {
@@ -103,8 +105,9 @@ ShardRecord replace_replica(ConfigurationStore& store, std::string_view service,
     }
     ShardRecord replacement = *record;
     std::ranges::replace(replacement.addresses, old_address, new_address);
-    const std::vector<ShardRecord> stored = wait_for_records(
-        [&](auto callback) { store.compare_and_swap(service, *record, replacement, callback); });
+    const std::vector<ShardRecord> stored = wait_for_reply([&](auto callback) {
+                                              store.compare_and_swap(service, *record, replacement, callback);
+                                            }).records;
     if (!stored.empty() && has_address(stored.front(), new_address)) return stored.front();
   }
 }

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <map>
 
@@ -14,7 +15,8 @@ namespace crpc::replication {
 namespace detail {
 namespace {
 
-/// Keeps each record in the file DIRECTORY/SERVICE/shard-INDEX, which a write replaces by renaming.
+/// Keeps each record in the file DIRECTORY/SERVICE/shard-INDEX, which a write replaces by renaming. The
+/// record's StoreId is the InstanceId of that file, which each write passes on.
 class DirectoryStore final : public RequestStore {
  public:
   explicit DirectoryStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
@@ -24,11 +26,16 @@ class DirectoryStore final : public RequestStore {
   static constexpr int kMaxWriteAttempts = 50;
   static constexpr std::size_t kMaxRecordBytes = 4096;
 
+  struct RecordFile {
+    std::optional<ShardRecord> record;
+    InstanceId instance_id = 0;
+  };
+
   void submit_request(StoreRequest request, ReplyCallback callback) override {
     thread_.post_task([this, request = std::move(request), callback = std::move(callback)] {
       StoreReply reply;
       try {
-        reply.records = execute_request(request);
+        reply = execute_request(request);
       } catch (const std::exception& error) {
         reply.error = error.what();
       }
@@ -36,38 +43,51 @@ class DirectoryStore final : public RequestStore {
     });
   }
 
-  std::vector<ShardRecord> execute_request(const StoreRequest& request) {
+  StoreReply execute_request(const StoreRequest& request) {
     const std::string path = directory_ / escape_service_name(request.service);
     const bool is_creation = request.replacement && !request.expected;
     const std::shared_ptr<FileSystem> files = is_creation ? create_directory(path) : open_directory(path);
     if (!files) return {};
     if (request.replacement) write_record(*files, request);
 
-    std::vector<ShardRecord> records;
+    StoreReply reply;
     for (const std::string& name :
          request.shard_index ? std::vector{format_record_name(*request.shard_index)} : files->list_files()) {
       if (!name.starts_with("shard-") || name.find('.') != std::string::npos) continue;
-      if (const std::optional<ShardRecord> record = load_record(*files, name)) records.push_back(*record);
+      const RecordFile file = load_record(*files, name);
+      if (file.record) reply.records.push_back(*file.record);
+      if (request.shard_index) reply.store_id = file.instance_id;
     }
     // Whoever renamed a record may have crashed before its sync, and a power loss must not undo a reply.
     std::vector<ShardRecord>& synced_records = synced_records_[{request.service, request.shard_index}];
-    if (records != synced_records) {
+    if (reply.records != synced_records) {
       files->sync_directory();
-      synced_records = records;
+      synced_records = reply.records;
     }
-    return records;
+    return reply;
   }
 
-  static std::optional<ShardRecord> load_record(FileSystem& files, const std::string& name) {
+  static RecordFile load_record(FileSystem& files, const std::string& name) {
     const std::unique_ptr<File> file = files.open_file(name, OpenMode::kRead);
-    if (!file) return std::nullopt;
+    if (!file) return {};
     const std::string path = files.get_path(name);
-    return decode_record(read_small_file(*file, kMaxRecordBytes, path), path);
+    return {decode_record(read_small_file(*file, kMaxRecordBytes, path), path), file->get_instance_id()};
+  }
+
+  /// The name is not durable yet.
+  static void save_record(FileSystem& files, const std::string& name, const RecordFile& contents) {
+    const std::unique_ptr<File> file = files.open_file(name, OpenMode::kCreateEmpty);
+    const std::string bytes = encode_record(contents.record.value());
+    file->write_bytes(0, std::array{as_bytes(bytes)});
+    file->set_instance_id(contents.instance_id);
+    file->sync_data();
   }
 
   static void write_record(FileSystem& files, const StoreRequest& request) {
     const std::string name = format_record_name(request.replacement->shard_index);
-    for (int attempt = 0; load_record(files, name) == request.expected; ++attempt) {
+    for (int attempt = 0;; ++attempt) {
+      const RecordFile previous = load_record(files, name);
+      if (previous.record != request.expected) return;
       if (attempt == kMaxWriteAttempts) {
         throw Error(fmt::format("other processes aborted {} consecutive attempts to write {}",
                                 kMaxWriteAttempts, files.get_path(name)));
@@ -76,7 +96,7 @@ class DirectoryStore final : public RequestStore {
           fmt::format("{}.{:016x}", name,
                       crpc::detail::draw_random<std::uint64_t>(crpc::detail::fill_from_system_entropy));
       try {
-        write_small_file(files, temporary_name, as_bytes(encode_record(*request.replacement)));
+        save_record(files, temporary_name, {request.replacement, previous.instance_id});
         if (try_replace_record(files, name, temporary_name, request.expected)) return;
       } catch (const std::exception&) {
         std::error_code ignored_error;
@@ -105,7 +125,7 @@ class DirectoryStore final : public RequestStore {
           file_name != temporary_name)
         std::filesystem::remove(files.get_path(file_name));
     }
-    if (load_record(files, name) != expected) return false;
+    if (load_record(files, name).record != expected) return false;
     try {
       files.rename_file(temporary_name, name);
     } catch (const Error&) {

@@ -47,6 +47,8 @@ struct StoredRecord {
   std::array<StoredMember, kReplicaCount> members;
   WireInteger<8> commit_epoch;
   WireInteger<8> commit_index;
+  WireInteger<1> is_commit_final;
+  WireInteger<8> store_id;
 };
 
 StoredAddress encode_stored_address(const Address& address) {
@@ -80,6 +82,8 @@ std::string encode_record(const ShardRecord& record) {
   std::ranges::transform(record.members, stored.members.begin(), encode_stored_member);
   stored.commit_epoch = record.commit_epoch;
   stored.commit_index = record.commit_index;
+  stored.is_commit_final = record.is_commit_final ? 1 : 0;
+  stored.store_id = record.store_id;
   const ByteView bytes = crpc::detail::get_layout_bytes(stored);
   const auto checksum = crpc::detail::compute_crc32c({bytes});
   return std::string(as_text(bytes)).append(as_text(checksum));
@@ -111,6 +115,8 @@ ShardRecord decode_record(std::string_view bytes, std::string_view source) {
   std::ranges::transform(stored.members, record.members.begin(), decode_stored_member);
   record.commit_epoch = stored.commit_epoch;
   record.commit_index = stored.commit_index;
+  record.is_commit_final = stored.is_commit_final != 0;
+  record.store_id = stored.store_id;
   return record;
 }
 

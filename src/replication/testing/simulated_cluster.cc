@@ -188,7 +188,7 @@ Machine& SimulatedCluster::replace_machine(std::uint32_t shard_index, std::size_
     std::ranges::replace(record.addresses, old_address, machine.get_node().get_address());
     ++record.revision;
   }
-  set_records(std::move(records));
+  state_->store.overwrite_records(state_->service, std::move(records));
   machine.get_node().start();
   return machine;
 }
@@ -208,6 +208,9 @@ std::vector<ShardRecord> SimulatedCluster::get_records() const {
 }
 
 void SimulatedCluster::set_records(std::vector<ShardRecord> records) {
+  const std::vector<ShardRecord> previous = get_records();
+  if (!previous.empty() && !records.empty() && previous.front().cluster_id != records.front().cluster_id)
+    return state_->store.overwrite_records(state_->service, std::move(records));
   state_->store.set_records(state_->service, std::move(records));
 }
 

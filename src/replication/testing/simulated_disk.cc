@@ -77,7 +77,7 @@ std::unique_ptr<LogStorage> SimulatedDisk::open_log_storage(std::function<void()
       [&is_running = process->is_running, wake = std::move(wake)] {
         if (is_running && wake) wake();
       },
-      state_->generator.draw_integer() | 1, state_->options.segment_bytes);
+      state_->generator.draw_integer() | 1, state_->options.segment_bytes, Duration::zero());
   process_ = process;
   return storage;
 }
@@ -89,7 +89,12 @@ void SimulatedDisk::crash() {
 
 void SimulatedDisk::restore_image(const DiskImage& image) {
   crash();
-  state_->files.restore_image(image);
+  state_->files.restore_image(image, /*is_block_level=*/false);
+}
+
+void SimulatedDisk::roll_back_to_image(const DiskImage& image) {
+  crash();
+  state_->files.restore_image(image, /*is_block_level=*/true);
 }
 
 DiskImage SimulatedDisk::save_image() const { return state_->files.save_image(); }

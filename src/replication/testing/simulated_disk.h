@@ -30,9 +30,11 @@ class SimulatedDisk {
 
   /// A power loss. An open storage stops likewise and does nothing more, and unsynced data is lost or torn.
   void crash();
-  /// These two crash first. An erased directory gets a new id. An earlier image is an outdated copy.
+  /// These three crash first. An erased directory gets a new id. restore_image copies files, and
+  /// roll_back_to_image is a snapshot of the disk, which the directory cannot detect.
   void erase() { restore_image({}); }
   void restore_image(const DiskImage& image);
+  void roll_back_to_image(const DiskImage& image);
   DiskImage save_image() const;
 
   void set_capacity(std::uint64_t bytes);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace crpc::replication::detail {
 
@@ -57,6 +58,9 @@ class SimulatedFileSystem::SimulatedFile final : public File {
     inode_->unsynced_ranges.clear();
   }
 
+  InstanceId get_instance_id() override { return inode_->instance_id; }
+  void set_instance_id(InstanceId id) override { inode_->instance_id = id; }
+
  private:
   SimulatedFileSystem& owner_;
   std::shared_ptr<Inode> inode_;
@@ -74,7 +78,7 @@ std::unique_ptr<File> SimulatedFileSystem::open_file(const std::string& name, Op
   if (!directory_.contains(name)) {
     if (mode != OpenMode::kCreateEmpty) return nullptr;
     count_operation("create", name);
-    change_name({.added_name = name, .inode = std::make_shared<Inode>()});
+    change_name({.added_name = name, .inode = create_inode({})});
   }
   auto file = std::make_unique<SimulatedFile>(*this, directory_.at(name), name);
   if (mode == OpenMode::kCreateEmpty && file->get_size() > 0) file->truncate(0);
@@ -128,9 +132,13 @@ DiskImage SimulatedFileSystem::save_image() const {
   return image;
 }
 
-void SimulatedFileSystem::restore_image(const DiskImage& image) {
-  directory_.clear();
-  for (const auto& [name, bytes] : image) directory_[name] = std::make_shared<Inode>(Inode{bytes, bytes});
+void SimulatedFileSystem::restore_image(const DiskImage& image, bool is_block_level) {
+  const Directory replaced = std::exchange(directory_, {});
+  for (const auto& [name, bytes] : image) {
+    directory_[name] = create_inode(bytes);
+    if (is_block_level && replaced.contains(name))
+      directory_[name]->instance_id = replaced.at(name)->instance_id;
+  }
   durable_directory_ = directory_;
   unsynced_name_changes_.clear();
   lock_.reset();
@@ -139,6 +147,10 @@ void SimulatedFileSystem::restore_image(const DiskImage& image) {
 void SimulatedFileSystem::apply_name_change(const NameChange& change, Directory& directory) {
   directory.erase(change.removed_name);
   if (!change.added_name.empty()) directory[change.added_name] = change.inode;
+}
+
+std::shared_ptr<SimulatedFileSystem::Inode> SimulatedFileSystem::create_inode(const std::string& bytes) {
+  return std::make_shared<Inode>(Inode{bytes, bytes, ++last_instance_id_});
 }
 
 void SimulatedFileSystem::change_name(NameChange change) {

@@ -40,14 +40,16 @@ class SimulatedFileSystem final : public FileSystem {
   std::uint64_t get_used_bytes() const;
 
   DiskImage save_image() const;
-  /// Replaces all files durably.
-  void restore_image(const DiskImage& image);
+  /// Replaces all files durably. As a copy of files, they get new instance ids. With `is_block_level`, as a
+  /// snapshot of the disk, each keeps that of the file that it replaces.
+  void restore_image(const DiskImage& image, bool is_block_level);
 
  private:
   class SimulatedFile;
   struct Inode {
     std::string bytes;
     std::string durable_bytes;
+    InstanceId instance_id = 0;
     /// The offset and size of each write since the last sync.
     std::vector<std::pair<std::size_t, std::size_t>> unsynced_ranges;
   };
@@ -60,11 +62,13 @@ class SimulatedFileSystem final : public FileSystem {
   };
 
   static void apply_name_change(const NameChange& change, Directory& directory);
+  std::shared_ptr<Inode> create_inode(const std::string& bytes);
   void change_name(NameChange change);
   void count_operation(std::string_view action, const std::string& name);
   void tear_writes(Inode& inode);
 
   FaultGenerator generator_;
+  InstanceId last_instance_id_ = 0;
   Directory directory_;
   Directory durable_directory_;
   std::vector<NameChange> unsynced_name_changes_;

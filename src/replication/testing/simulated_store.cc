@@ -16,6 +16,7 @@ struct SimulatedStore::State {
   FaultGenerator generator;
   StoreFaults faults;
   bool is_available = true;
+  StoreId store_id = 0;
   std::set<std::size_t> unreachable_clients;
   WriteObserver write_observer;
   /// Each service's records, by shard index.
@@ -80,6 +81,7 @@ class SimulatedStore::Connection final : public RequestStore,
       return;
     }
     exchange->reply.records = state.execute_request(exchange->request);
+    exchange->reply.store_id = state.store_id;
     state.scheduler(state.draw_delay(), [exchange] {
       if (exchange->state->is_lost(exchange->client_index, exchange->state->faults.reply_loss_probability)) {
         schedule_timeout(exchange);
@@ -130,12 +132,19 @@ std::vector<ShardRecord> SimulatedStore::get_records(std::string_view service) c
 }
 
 void SimulatedStore::set_records(std::string_view service, std::vector<ShardRecord> records) {
+  ++state_->store_id;
+  overwrite_records(service, std::move(records));
+}
+
+void SimulatedStore::overwrite_records(std::string_view service, std::vector<ShardRecord> records) {
   std::ranges::sort(records, {}, &ShardRecord::shard_index);
   state_->services[std::string(service)] = std::move(records);
 }
 
 void SimulatedStore::create_cluster(std::string_view service, const std::vector<ShardAddresses>& shards) {
-  set_records(service, make_initial_records(state_->generator.draw_integer() | 1, shards));
+  std::vector<ShardRecord> records = make_initial_records(state_->generator.draw_integer() | 1, shards);
+  for (ShardRecord& record : records) record.store_id = state_->store_id;
+  overwrite_records(service, std::move(records));
 }
 
 }  // namespace crpc::replication::detail

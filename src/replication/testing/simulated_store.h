@@ -43,9 +43,11 @@ class SimulatedStore {
   void set_reachable(std::size_t client_index, bool is_reachable);
   void set_write_observer(WriteObserver observer);
 
-  /// These act at once and without faults. Setting earlier records, or none, is a rollback.
+  /// These act at once and without faults. set_records is a restore from a backup, which changes the StoreId.
+  /// overwrite_records keeps it, as a snapshot of the store's disks does.
   std::vector<ShardRecord> get_records(std::string_view service) const;
   void set_records(std::string_view service, std::vector<ShardRecord> records);
+  void overwrite_records(std::string_view service, std::vector<ShardRecord> records);
   /// As replication::create_cluster, but it replaces any records.
   void create_cluster(std::string_view service, const std::vector<ShardAddresses>& shards);
 
