@@ -107,6 +107,7 @@ enum class AnswerKind : std::uint8_t {
   kRefusal = 2,    ///< A Refusal: the call did not run and never will.
   kPending = 3,    ///< The handler is running, and the side table has the call.
   kReceiving = 4,  ///< The request is incomplete, and the side table has the call.
+  kGrant = 5,      ///< A rate code for the transfers of the connection, or zero to pause that of the call.
 };
 
 struct FailureHeader {
@@ -184,6 +185,7 @@ struct AnswerEntry {
       return true;
     if (get_kind() == AnswerKind::kFailure) return get_payload().size() >= sizeof(FailureHeader);
     if (get_kind() == AnswerKind::kRefusal) return get_payload().size() >= sizeof(Refusal);
+    if (get_kind() == AnswerKind::kGrant) return !get_payload().empty();
     return get_kind() <= AnswerKind::kReceiving;
   }
 };

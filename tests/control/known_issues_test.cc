@@ -9,35 +9,6 @@
 namespace crpc::testing {
 namespace {
 
-/// Returns how many of `client_count` simultaneous transfers finish. The link carries 14 within the timeout.
-double count_transfers_on_long_path(std::size_t client_count, const CallShape& shape) {
-  const HardwareOptions link{.ingress_bits_per_second = 100e6, .ingress_queue_bytes = 250'000};
-  Star star(true, 1);
-  star.simulation.set_default_link({.latency = 10ms});
-  star.start_inline_server(0s, {.hardware = link});
-  Node& client = star.simulation.add_client({.thread_count = client_count, .hardware = link});
-  for (std::size_t index = 0; index < client_count; ++index) {
-    star.workload
-        .add_stream(client.get_endpoint(index).open_session(star.server->get_address(), kUnnamedSession),
-                    shape)
-        .issue_call();
-  }
-  return star.measure_goodput(0s, 1s);
-}
-
-TEST(KnownIssue, OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits) {
-  ASSERT_EQ(count_transfers_on_long_path(8, {32, 800'000}), 8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_transfers_on_long_path(50, {32, 800'000}), 8)
-                              << "windows adapt too slowly",
-                          "windows adapt too slowly");
-}
-
-TEST(KnownIssue, OneBurstOfRequestsOnALongPathFinishesMostOfWhatFits) {
-  ASSERT_EQ(count_transfers_on_long_path(8, {800'000, 32}), 8);
-  const double success_count = count_transfers_on_long_path(50, {800'000, 32});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(success_count, 8), "success_count");
-}
-
 // All outstanding calls together need 47 ms of the link.
 TEST(KnownIssue, DeeperIncastOnASlowLinkTimesNoCallOut) {
   Star star(true, 1);

@@ -32,9 +32,8 @@ TEST_F(LargeMessageOverload, ShortResponsesKeepTheLinkUseful) {
 }
 
 /// The clients offer 1,300 calls per second. The server's link carries about 440 messages of 64 KiB each way.
-double measure_short_transfer_goodput(int client_count, const CallShape& shape,
-                                      std::uint64_t seed = get_test_seed()) {
-  Star star(/*isolated_endpoints=*/true, seed);
+double measure_short_transfer_goodput(int client_count, const CallShape& shape) {
+  Star star;
   star.start_server({}, {.ingress_bits_per_second = 250e6, .egress_bits_per_second = 250e6});
   star.add_open_loop_clients(client_count, 1300, shape);
   return star.measure_goodput(4s, 2s);
@@ -49,15 +48,12 @@ TEST_F(LargeMessageOverload, ShortResponsesOfManyConnectionsKeepTheLinkUseful) {
   EXPECT_GT(measure_short_transfer_goodput(40, {4 << 10, 64 << 10}), 350);
 }
 
-TEST(KnownIssue, ShortTransfersInBothDirectionsKeepTheLinkUseful) {
-  const double goodput = measure_short_transfer_goodput(40, {64 << 10, 64 << 10}, /*seed=*/1);
-  ASSERT_GT(goodput, 220);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 350), "goodput");
+TEST_F(LargeMessageOverload, ShortTransfersInBothDirectionsKeepTheLinkUseful) {
+  EXPECT_GT(measure_short_transfer_goodput(40, {64 << 10, 64 << 10}), 350);
 }
 
-TEST(KnownIssue, ShortTransfersOfHundredsOfConnectionsKeepTheLinkUseful) {
-  const double goodput = measure_short_transfer_goodput(200, {64 << 10, 64 << 10}, /*seed=*/1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 220), "goodput");
+TEST_F(LargeMessageOverload, ShortTransfersOfHundredsOfConnectionsKeepTheLinkUseful) {
+  EXPECT_GT(measure_short_transfer_goodput(200, {64 << 10, 64 << 10}), 220);
 }
 
 // The server's link carries about 960 of the responses per second.
@@ -152,10 +148,10 @@ TEST(KnownIssue, RefusedResponsesDelayNoRequestOfTwoDatagrams) {
 }
 
 // Four workers finish 1,333 calls per second, and 250 Mbit/s carries about 900 of the responses.
-TEST(KnownIssue, OverloadedWorkersBehindASlowerLinkRunNoLateCall) {
+TEST(TransferShedding, OverloadedWorkersBehindASlowerLinkRunNoLateCall) {
   const auto count_late_calls = [](double bits_per_second) {
     int late_count = 0;
-    Star star(/*isolated_endpoints=*/false, /*seed=*/1);
+    Star star(/*isolated_endpoints=*/false);
     const auto start_service = [](Server& service, Client& client) {
       const auto handle_call =
           [session = client.open_session(service.get_local_address(), kUnnamedSession)](ServerCall call) {
@@ -178,8 +174,7 @@ TEST(KnownIssue, OverloadedWorkersBehindASlowerLinkRunNoLateCall) {
     return Star::record_value("late_count", late_count);
   };
   ASSERT_EQ(count_late_calls(500e6), 0);
-  const double late_count = count_late_calls(250e6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late_count, 30), "late_count");
+  EXPECT_LT(count_late_calls(250e6), 30);
 }
 
 // The link carries 14 responses per second. Each attempt of a retrying session awaits its resolution.

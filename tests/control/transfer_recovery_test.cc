@@ -67,17 +67,14 @@ TEST_F(HandlerOverload, LongResponsesKeepTheGoodput) {
   EXPECT_GT(measure_goodput(1s, 500ms), 850);
 }
 
-// No request is late in the socket, so no overload begins. The pulls are late.
-TEST(KnownIssue, LongResponsesKeepTheGoodputInAModerateOverload) {
-  double min_goodput = 1600;
-  // Over half of the seeds reach an overload by chance.
-  for (std::uint64_t seed = 1; seed <= 12 && min_goodput > 850; ++seed) {
+// No request is late in the socket, but the pulls are.
+TEST_F(HandlerOverload, LongResponsesKeepTheGoodputInAModerateOverload) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     Star star(/*isolated_endpoints=*/true, seed);
     star.start_inline_server(1ms);
     star.add_open_loop_clients(40, 1600, {32, 70'000, {.timeout = 100ms}});
-    min_goodput = std::min(min_goodput, star.measure_goodput(1s, 500ms));
+    EXPECT_GT(star.measure_goodput(1s, 500ms), 850) << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_goodput, 850), "min_goodput");
 }
 
 // A pull passes the socket's queue again, behind further handlers.

@@ -160,15 +160,42 @@ TEST(PushOverload, RequestIsNotRefusedIfTheOthersHaveNearlyFinished) {
   EXPECT_GE(count_request_burst_successes(/*seed=*/14), 8);
 }
 
-// About one seed in 40 misses the limit. The loop starts at a known one, and searches on if the timing
-// changes.
-TEST(KnownIssue, OneBurstOfRequestsFinishesMostOfWhatFitsWithEverySeed) {
-  constexpr double kMinSuccessCount = 8;
-  double success_count = kMinSuccessCount;
-  for (std::uint64_t seed = 32; seed < 232 && success_count >= kMinSuccessCount; ++seed)
-    success_count = count_request_burst_successes(seed);
-  ASSERT_GE(success_count, 5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(success_count, kMinSuccessCount), "success_count");
+/// The parameter is the first of 20 seeds.
+using RequestBurst = ::testing::TestWithParam<int>;
+
+TEST_P(RequestBurst, OneBurstOfRequestsFinishesMostOfWhatFitsWithEverySeed) {
+  for (int seed = GetParam(); seed < GetParam() + 20; ++seed)
+    EXPECT_GE(count_request_burst_successes(static_cast<std::uint64_t>(seed)), 8) << seed;
+}
+
+INSTANTIATE_TEST_SUITE_P(, RequestBurst, ::testing::Range(32, 232, 20));
+
+/// Returns how many of `client_count` simultaneous transfers finish. The link carries 14 within the timeout.
+double count_transfers_on_long_path(std::size_t client_count, const CallShape& shape,
+                                    std::uint64_t seed = get_test_seed()) {
+  Star star(/*isolated_endpoints=*/true, seed);
+  star.simulation.set_default_link({.latency = 10ms});
+  star.start_inline_server(0s, {.hardware = kBottleneck});
+  Node& client = star.simulation.add_client({.thread_count = client_count, .hardware = kBottleneck});
+  for (std::size_t index = 0; index < client_count; ++index) {
+    star.workload
+        .add_stream(client.get_endpoint(index).open_session(star.server->get_address(), kUnnamedSession),
+                    shape)
+        .issue_call();
+  }
+  return star.measure_goodput(0s, 1s);
+}
+
+TEST(LongPathOverload, OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits) {
+  ASSERT_EQ(count_transfers_on_long_path(8, {32, kMessageBytes}), 8);
+  EXPECT_GE(count_transfers_on_long_path(50, {32, kMessageBytes}), 8);
+}
+
+TEST(KnownIssue, OneBurstOfRequestsOnALongPathFinishesMostOfWhatFits) {
+  ASSERT_EQ(count_transfers_on_long_path(8, {kMessageBytes, 32}, /*seed=*/1), 8);
+  const double success_count = count_transfers_on_long_path(50, {kMessageBytes, 32}, /*seed=*/1);
+  ASSERT_GE(success_count, 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(success_count, 8), "success_count");
 }
 
 using PullOverload = TransferOverload;

@@ -29,7 +29,7 @@ void check_entry(const detail::RequestEntry& entry) {
 }
 
 void check_entry(const detail::AnswerEntry& entry) {
-  require_property(entry.get_kind() <= detail::AnswerKind::kReceiving, "an answer has a defined kind");
+  require_property(entry.get_kind() <= detail::AnswerKind::kGrant, "an answer has a defined kind");
 }
 
 template <class Frame>

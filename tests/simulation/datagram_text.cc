@@ -44,7 +44,7 @@ std::string describe_entry(const detail::RequestEntry& entry) {
 }
 
 std::string describe_entry(const detail::AnswerEntry& entry) {
-  constexpr std::array kNames{"RESPONSE", "FAILURE", "REFUSAL", "PENDING", "RECEIVING"};
+  constexpr std::array kNames{"RESPONSE", "FAILURE", "REFUSAL", "PENDING", "RECEIVING", "GRANT"};
   const char* name = kNames.at(static_cast<std::size_t>(entry.get_kind()));
   if (entry.get_kind() != detail::AnswerKind::kRefusal) return name;
   return fmt::format("{}({})", name, static_cast<int>(entry.get_payload().front()));

@@ -192,7 +192,7 @@ void FrameChecker::check_server_packet(ByteView plaintext, TimePoint departure_t
 
 void FrameChecker::check_answer(std::uint64_t sequence, AnswerKind kind, ByteView payload) {
   TransmittedCall* call = find_call(sequence);
-  if (call == nullptr) return;
+  if (call == nullptr || kind == AnswerKind::kGrant) return;
   ++call->answer_count;
   if (kind == AnswerKind::kRefusal) {
     history_.record_refusal(*call->record);

@@ -11,14 +11,6 @@ namespace crpc::detail {
 struct ConnectionTransfers {
   /// Those that count in a TransferBacklog.
   std::uint16_t active_count = 0;
-  /// One took over half of its timeout or found the memory full, and none has finished in a quarter since.
-  /// Otherwise the connection does not share the bottleneck of the late transfers, and is not refused for
-  /// them.
-  bool is_slow = false;
-  /// As `is_slow`, by the responses alone. Fast requests of other calls say nothing about their direction.
-  bool has_slow_response : 1 = false;
-  /// The latest byte range was of a transfer that yields the link to others.
-  bool is_yielding : 1 = false;
 };
 
 /// For how long the client needs the large messages of a call.
@@ -46,6 +38,7 @@ class TrackedTransfer
     TimePoint start_time;
     CallLifetime lifetime;
     bool is_response;
+    bool may_pause;
   };
 
   /// `backlog` and `connection` outlive the transfer.
@@ -63,20 +56,19 @@ class TrackedTransfer
   bool is_active() const { return is_active_; }
   TimePoint get_expiry_time() const { return parameters_.lifetime.get_expiry_time(); }
 
-  /// The client has pushed or pulled a byte range that ends at `end_offset`. Returns true if it must yield
-  /// the link: it is excess, and behind schedule. Requires is_active.
-  bool record_range(std::size_t end_offset, TimePoint now);
+  /// The client has pushed or pulled a byte range that ends at `end_offset`. Requires is_active.
+  TransferBacklog::Grant record_range(std::size_t end_offset, TimePoint now);
   void leave_backlog();
 
  private:
   Duration get_timeout() const { return parameters_.lifetime.deadline - parameters_.start_time; }
-  void set_slow_flags(bool is_slow);
+  TransferBacklog::Key get_key() const { return {parameters_.lifetime.deadline, this}; }
 
   Parameters parameters_;
   TransferBacklog& backlog_;
   ConnectionTransfers& connection_;
   bool is_active_ = false;
-  bool is_yielding_ = false;
+  bool is_paused_ = false;
   /// The bytes up to here count as progress of the backlog.
   std::size_t reported_offset_ = 0;
 };

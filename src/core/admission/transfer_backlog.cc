@@ -1,80 +1,167 @@
 #include "core/admission/transfer_backlog.h"
 
-#include <cmath>
+#include "core/admission/throughput_meter.h"
+#include "core/transfer/message.h"
 
 namespace crpc::detail {
 namespace {
 
-/// The throughput's samples last in proportion to the timeout, which is days for a call without a deadline.
+constexpr int kSamplesPerTimeout = 16;
+/// A longer timeout stands for none.
 constexpr Duration kMaxTimeout = std::chrono::minutes(1);
-/// Covers the rounds in which the congestion windows adapt, and unequal shares.
+/// While the throughput grows by this factor per sample, congestion windows limit it and not the link.
+constexpr double kMinGrowth = 1.1;
+/// Covers unequal shares.
 constexpr double kRateMargin = 1.2;
-constexpr int kSelectionsPerTimeout = 32;
+/// A connection is granted at most this multiple of its own rate, so a slow or stalled one displaces none.
+constexpr double kMaxRateGain = 8;
+/// Equal shares then take about 40% of the time remaining, because later transfers slow earlier ones.
+constexpr double kMaxAdmissionLoad = 0.25;
+/// Fewer bytes take only a round trip or two, as a pause does.
+constexpr std::size_t kMinPausedBytes = 2 * kMaxShortTransferBytes;
+/// A connection counts as late for this many timeouts.
+constexpr int kLimitTimeoutCount = 4;
+
+double compute_byte_rate(std::size_t byte_count, Duration duration) {
+  return compute_rate(static_cast<double>(byte_count), duration);
+}
 
 }  // namespace
 
-void TransferBacklog::add_transfer(Key key, std::size_t message_bytes, Duration timeout, TimePoint deadline) {
-  const std::int64_t demand =
-      std::llround(std::ceil(compute_rate(static_cast<double>(message_bytes), timeout)));
+bool TransferBacklog::admit_transfer(const NewTransfer& transfer, TimePoint now) {
+  if (now >= limit_end_time_.load(std::memory_order_relaxed)) return true;
   const std::lock_guard lock(mutex_);
-  entries_.emplace(key, Entry{demand, message_bytes, std::min(timeout, kMaxTimeout), deadline});
-  total_demand_ += demand;
+  advance_time(now);
+  const auto position = flows_.find(transfer.connection_id);
+  if (position == flows_.end() || now >= position->second.limit_end_time) return true;
+  Flow& flow = position->second;
+  if (transfer.is_shed_by_client && flow.transfer_count == entries_.size()) return true;
+  const std::size_t backlog_bytes =
+      static_cast<std::size_t>(std::max(granted_rate_, 0.0) *
+                               (median_timeout_ / std::chrono::duration<double>(1))) +
+      transfer.pending_bytes;
+  const double throughput = get_max_throughput();
+  if (backlog_bytes == 0 || compute_byte_rate(backlog_bytes + transfer.message_bytes,
+                                              transfer.time_remaining) <= kMaxAdmissionLoad * throughput)
+    return true;
+  // If the refusals cost throughput, the connections share no bottleneck, so their limits run out.
+  if (3 * throughput >= 2 * flow.late_throughput) limit_flow(flow, flow.late_throughput, now);
+  return false;
+}
+
+void TransferBacklog::limit_connection(std::uint64_t connection_id, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  advance_time(now);
+  limit_flow(flows_[connection_id], throughput_, now);
+}
+
+void TransferBacklog::add_transfer(Key key, std::uint64_t connection_id, std::size_t message_bytes,
+                                   bool may_pause, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  advance_time(now);
+  Flow& flow = flows_[connection_id];
+  ++flow.transfer_count;
+  Entry& entry = entries_.emplace(key, Entry{flow, message_bytes, key.first - now, may_pause}).first->second;
+  set_granted_rate(entry, compute_byte_rate(message_bytes, entry.timeout));
 }
 
 void TransferBacklog::remove_transfer(Key key) {
   const std::lock_guard lock(mutex_);
-  if (const auto node = entries_.extract(key)) total_demand_ -= node.mapped().demand;
+  if (const auto position = entries_.find(key); position != entries_.end()) erase_entry(position);
 }
 
-void TransferBacklog::remove_expired_transfers(TimePoint now) {
-  while (!entries_.empty() && entries_.begin()->first.first <= now)
-    total_demand_ -= entries_.extract(entries_.begin()).mapped().demand;
-}
-
-bool TransferBacklog::admit_transfer(double expected_demand, std::size_t own_count, TimePoint now) {
-  const bool is_idle = now - activity_time_.load(std::memory_order_relaxed) >= kIdleDuration;
+TransferBacklog::Grant TransferBacklog::record_progress(Key key, std::size_t byte_count, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  remove_expired_transfers(now);
-  const double demand = static_cast<double>(is_idle ? 0 : total_demand_) + expected_demand;
-  return !monitor_.is_overloaded(now) || demand <= meter_.get_max_throughput() / 2 || is_majority(own_count);
-}
-
-bool TransferBacklog::record_progress(Key key, std::size_t byte_count, std::size_t own_count, TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  remove_expired_transfers(now);
+  advance_time(now);
   const auto position = entries_.find(key);
-  if (position == entries_.end()) return false;
+  if (position == entries_.end()) return {};
   Entry& entry = position->second;
+  Flow& flow = entry.flow;
   entry.remaining_bytes -= byte_count;
-  if (meter_.record_progress(static_cast<double>(byte_count), entry.timeout, now)) record_load(now);
-  if (!monitor_.is_overloaded(now) || is_majority(own_count)) return false;
-  if (now - selection_time_ >= entry.timeout / kSelectionsPerTimeout) select_excess_transfers(now);
-  return entry.is_excess;
-}
-
-void TransferBacklog::record_load(TimePoint now) {
-  const double load = static_cast<double>(total_demand_) / meter_.get_throughput();
-  if (load > 1 && !meter_.is_growing()) {
-    monitor_.record_late_call(meter_.get_median_timeout(), now);
-  } else if (monitor_.is_overloaded(now)) {
-    monitor_.record_wait(std::chrono::duration_cast<Duration>(load * monitor_.get_late_timeout()), now);
-  } else {
-    monitor_ = {};
+  flow.sample_bytes += byte_count;
+  sample_bytes_ += byte_count;
+  if (entry.timeout < kMaxTimeout) update_median(median_timeout_, entry.timeout);
+  if (entry.is_paused) {
+    const double rate = compute_byte_rate(entry.remaining_bytes, key.first - now);
+    const double max_rate = get_max_throughput() / kRateMargin;
+    // The running transfers gain nothing from the pause if they hardly need the link.
+    if (granted_rate_ + rate > max_rate && granted_rate_ > max_rate / 4) return 0;
+    entry.is_paused = false;
+    set_granted_rate(entry, rate);
   }
+  // On a long path, its congestion window would take too many rounds to claim the rate of the paused ones.
+  if (has_paused_transfer_ && flow.rate < flow.granted_rate) return kRateMargin * flow.granted_rate;
+  return {};
 }
 
-void TransferBacklog::select_excess_transfers(TimePoint now) {
-  selection_time_ = now;
-  const double max_rate = meter_.get_throughput() / kRateMargin;
-  double total_rate = 0;
+double TransferBacklog::get_max_throughput() const {
+  return std::max(throughput_, compute_byte_rate(sample_bytes_, median_timeout_ / kSamplesPerTimeout));
+}
+
+void TransferBacklog::limit_flow(Flow& flow, double late_throughput, TimePoint now) {
+  flow.late_throughput = late_throughput;
+  flow.limit_end_time = now + kLimitTimeoutCount * median_timeout_;
+  limit_end_time_ = std::max(limit_end_time_.load(), flow.limit_end_time);
+}
+
+void TransferBacklog::set_granted_rate(Entry& entry, double rate) {
+  const double change = rate - std::exchange(entry.granted_rate, rate);
+  entry.flow.granted_rate += change;
+  granted_rate_ += change;
+}
+
+void TransferBacklog::erase_entry(EntryMap::iterator position) {
+  Entry& entry = position->second;
+  if (entry.remaining_bytes > 0) limit_flow(entry.flow, throughput_, sample_start_time_);
+  set_granted_rate(entry, 0);
+  if (--entry.flow.transfer_count == 0) {
+    entry.flow.is_running = false;
+    entry.flow.rate.reset();
+  }
+  entries_.erase(position);
+}
+
+void TransferBacklog::advance_time(TimePoint now) {
+  while (!entries_.empty() && entries_.begin()->first.first <= now) erase_entry(entries_.begin());
+  const Duration duration = now - sample_start_time_;
+  if (duration < median_timeout_ / kSamplesPerTimeout) return;
+  sample_start_time_ = now;
+  const double sample = compute_byte_rate(std::exchange(sample_bytes_, 0), duration);
+  const bool is_link_full = sample < kMinGrowth * throughput_;
+  // It falls slowly, because pauses and refusals cause a dip while the remaining congestion windows grow.
+  const double weight = std::min(1.0, 4.0 * duration / median_timeout_);
+  throughput_ = std::max(sample, throughput_ + weight * (sample - throughput_));
+  std::erase_if(flows_, [now](const auto& item) {
+    return item.second.transfer_count == 0 && now >= item.second.limit_end_time;
+  });
+  for (auto& [connection_id, flow] : flows_) {
+    const double rate = compute_byte_rate(std::exchange(flow.sample_bytes, 0), duration);
+    if (std::exchange(flow.is_running, false))
+      flow.rate = std::max(rate, (rate + flow.rate.value_or(rate)) / 2);
+    flow.granted_rate = 0;
+  }
+  grant_rates(is_link_full, now);
+}
+
+void TransferBacklog::grant_rates(bool is_link_full, TimePoint now) {
+  granted_rate_ = 0;
+  has_paused_transfer_ = false;
   for (auto& [key, entry] : entries_) {
-    const double rate = compute_rate(static_cast<double>(entry.remaining_bytes), entry.deadline - now);
-    entry.is_excess = total_rate + rate > max_rate;
-    if (!entry.is_excess) total_rate += rate;
+    Flow& flow = entry.flow;
+    entry.granted_rate = 0;
+    const double rate = compute_byte_rate(entry.remaining_bytes, key.first - now);
+    const bool is_late = flow.rate && flow.granted_rate + rate > *flow.rate;
+    const bool is_excess = is_link_full && kRateMargin * (granted_rate_ + rate) > throughput_;
+    entry.is_paused |= entry.may_pause && entry.remaining_bytes > kMinPausedBytes && is_late && is_excess;
+    if (entry.is_paused) {
+      has_paused_transfer_ = true;
+      limit_flow(flow, throughput_, now);
+      continue;
+    }
+    flow.is_running = true;
+    set_granted_rate(entry,
+                     flow.rate ? std::clamp(kMaxRateGain * *flow.rate - flow.granted_rate, 0.0, rate) : rate);
   }
-  // The others gain nothing from the link if they hardly need it.
-  if (total_rate >= max_rate / 4) return;
-  for (auto& [key, entry] : entries_) entry.is_excess = false;
 }
 
 }  // namespace crpc::detail

@@ -3,64 +3,91 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <optional>
 
-#include "core/admission/throughput_meter.h"
+#include "crpc/types.h"
 
 namespace crpc::detail {
 
 /// A shorter transfer is not worth the backlog's lock. Only its client sheds it.
 inline constexpr std::size_t kMinTrackedTransferBytes = std::size_t{16} << 10;
 
-/// The transfers of a whole server in one direction, which share its link. Thread-safe.
+/// The transfers of a whole server in one direction. Thread-safe; rates are in bytes per second.
 ///
-/// The *demand* of a transfer is its size divided by its timeout, in bytes per second. Equal shares of the
-/// link make all transfers late together, so they count as late as soon as their demand exceeds the
-/// throughput.
+/// Equal shares of an overloaded link would make all transfers late together. So each is granted the rate
+/// that it needs, in order of deadline, as far as the measured throughput goes. The others pause, and new
+/// ones are refused. Both apply only to connections that are late: the others may have links of their own.
 class TransferBacklog {
  public:
-  /// A transfer's expiry time and address.
+  /// A transfer's deadline and address.
   using Key = std::pair<TimePoint, const void*>;
+  /// The rate that the connection may take at once, or zero to pause the transfer. Empty for no change.
+  using Grant = std::optional<double>;
 
-  /// A transfer leaves at its expiry time, even if a handler blocks its socket.
-  void add_transfer(Key key, std::size_t message_bytes, Duration timeout, TimePoint deadline);
-  void remove_transfer(Key key);
-  /// `expected_demand` is that of admitted transfers that have not started yet. The backlog admits any
-  /// transfer if `own_count` is over half of its transfers.
-  bool admit_transfer(double expected_demand, std::size_t own_count, TimePoint now);
-  /// Returns true if the transfer is *excess*: in an overload, the link cannot finish it beside those with
-  /// earlier deadlines. A connection whose `own_count` transfers are the majority orders them itself.
-  bool record_progress(Key key, std::size_t byte_count, std::size_t own_count, TimePoint now);
-  /// A transfer has moved. It takes no lock, and rarely writes.
-  void record_activity(TimePoint now) {
-    if (now - activity_time_.load(std::memory_order_relaxed) >= kIdleDuration / 16)
-      activity_time_.store(now, std::memory_order_relaxed);
-  }
-
- private:
-  /// Transfers that have all stalled for this long, as those of dead clients, do not use the link.
-  static constexpr Duration kIdleDuration = std::chrono::milliseconds(100);
-
-  struct Entry {
-    std::int64_t demand;
-    std::size_t remaining_bytes;
-    Duration timeout;
-    TimePoint deadline;
-    bool is_excess = false;
+  struct NewTransfer {
+    std::uint64_t connection_id;
+    std::size_t message_bytes;
+    /// Of admitted transfers that have not started yet.
+    std::size_t pending_bytes;
+    Duration time_remaining;
+    /// Its client sheds it if no other connection uses the link.
+    bool is_shed_by_client;
   };
 
-  // These require the lock.
-  bool is_majority(std::size_t count) const { return 2 * count > entries_.size(); }
-  void remove_expired_transfers(TimePoint now);
-  void record_load(TimePoint now);
-  void select_excess_transfers(TimePoint now);
+  bool admit_transfer(const NewTransfer& transfer, TimePoint now);
+  /// Makes the connection count as late.
+  void limit_connection(std::uint64_t connection_id, TimePoint now);
+  /// A transfer leaves at its deadline, even if a handler blocks its socket.
+  void add_transfer(Key key, std::uint64_t connection_id, std::size_t message_bytes, bool may_pause,
+                    TimePoint now);
+  void remove_transfer(Key key);
+  Grant record_progress(Key key, std::size_t byte_count, TimePoint now);
 
-  std::atomic<TimePoint> activity_time_{};
+ private:
+  /// The transfers of one connection, which moves them one after another.
+  struct Flow {
+    std::size_t transfer_count = 0;
+    std::size_t sample_bytes = 0;
+    /// Of the recent samples throughout which it was running.
+    std::optional<double> rate;
+    bool is_running = false;
+    double granted_rate = 0;
+    /// It counts as late until then.
+    TimePoint limit_end_time;
+    /// The link's, when it became late.
+    double late_throughput = 0;
+  };
+  struct Entry {
+    Flow& flow;
+    std::size_t remaining_bytes;
+    Duration timeout;
+    bool may_pause;
+    bool is_paused = false;
+    double granted_rate = 0;
+  };
+  using EntryMap = std::map<Key, Entry>;
+
+  // These require the lock.
+  /// The current sample may already show more than `throughput_`, and can last for seconds.
+  double get_max_throughput() const;
+  void limit_flow(Flow& flow, double late_throughput, TimePoint now);
+  void set_granted_rate(Entry& entry, double rate);
+  void erase_entry(EntryMap::iterator position);
+  /// Removes the expired transfers, and completes a sample if that is due.
+  void advance_time(TimePoint now);
+  void grant_rates(bool is_link_full, TimePoint now);
+
+  /// The latest of all flows. After it, admission takes no lock.
+  std::atomic<TimePoint> limit_end_time_{};
   std::mutex mutex_;
-  std::map<Key, Entry> entries_;
-  std::int64_t total_demand_ = 0;
-  ThroughputMeter meter_;
-  QueueMonitor<2> monitor_;
-  TimePoint selection_time_;
+  EntryMap entries_;
+  std::map<std::uint64_t, Flow> flows_;
+  Duration median_timeout_ = std::chrono::seconds(1);
+  TimePoint sample_start_time_;
+  std::size_t sample_bytes_ = 0;
+  double throughput_ = 0;
+  double granted_rate_ = 0;
+  bool has_paused_transfer_ = false;
 };
 
 }  // namespace crpc::detail

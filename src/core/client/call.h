@@ -159,6 +159,8 @@ struct Transfer {
   std::optional<Reassembly> response;
   /// Since then, the process has had no memory for `response`, although the endpoint's limit had room.
   std::optional<TimePoint> allocation_failure_time;
+  /// Of the first PUSH, or TimePoint{}.
+  TimePoint start_time;
   std::uint32_t response_bytes = 0;
   /// The allowance that is in flight with the end of the request.
   std::uint32_t allowance_bytes = 0;
@@ -168,8 +170,8 @@ struct Transfer {
   std::uint32_t unsettled_range_count = 0;
   /// A connection serves its transfers in order of descending rank.
   int rank = 0;
-  /// Only its first bytes are sent, until those are acknowledged.
-  bool awaits_admission = false;
+  /// Until the server admits it, a transfer moves only a *probe* of a few bytes at a time.
+  enum class State : std::uint8_t { kRunning, kPaused, kProbeDue, kProbeSent } state = State::kRunning;
 };
 
 struct QueueTag;

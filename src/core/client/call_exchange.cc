@@ -90,6 +90,7 @@ void CallExchange::release_resources(DetachedCall& call) {
 }
 
 void CallExchange::finish_call(DetachedCall& call, const Completion& completion, TimePoint now) {
+  if (completion.status == Status::kOk && !call.is_completed) transfers_.record_success(call, now);
   set_state(call, CallState::kSettling);
   calls_.release_sequence(call);
   // An answer proves nothing about the byte ranges in flight, because it may predate them.
@@ -141,10 +142,7 @@ void CallExchange::shed_oldest_calls(Duration smoothed_rtt, TimePoint now) {
 
 void CallExchange::shed_late_transfers(TimePoint now) {
   while (DetachedCall* call = transfers_.find_first_unsent_call()) {
-    if (!shedder_.is_too_late(*call, Duration::zero(), now)) return;
-    const DetachedCall& last_call = transfers_.get_last_unsent_call(call->priority);
-    if (shedder_.is_too_late(last_call, Duration::zero(), now) || last_call.deadline <= call->deadline)
-      return;
+    if (!shedder_.is_too_late(*call, transfers_.get_call_duration(), now)) return;
     const CallError error = shed_call(*call, now);
     queues_.fail_call(remove_unsent_transfer(*call), error);
   }
@@ -326,6 +324,11 @@ DetachedCall* CallExchange::find_open_call(std::uint64_t sequence) {
 
 bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now) {
   const AnswerKind kind = answer.get_kind();
+  if (kind == AnswerKind::kGrant) {
+    if (DetachedCall* call = calls_.find_detached_call(sequence))
+      transfers_.apply_grant(*call, static_cast<std::uint8_t>(answer.get_payload().front()), now);
+    return false;
+  }
   if (kind == AnswerKind::kReceiving) {
     if (DetachedCall* call = calls_.find_detached_call(sequence)) {
       calls_.release_sequence(*call);

@@ -86,8 +86,7 @@ class CallExchange {
   }
   /// Fails the oldest unsent calls as far as they are too late to be sent.
   void shed_oldest_calls(Duration smoothed_rtt, TimePoint now);
-  /// Does so for the untransmitted transfers, if the last one of the same priority gains by that: it is not
-  /// too late itself, and has a later deadline.
+  /// Does so for the untransmitted transfers, whose round trip is the duration of recent calls with one.
   void shed_late_transfers(TimePoint now);
   /// Returns an error if the untransmitted `call` is a transfer that has waited through lasting refusals.
   std::optional<CallError> check_transfer_backlog(const Call& call) const {

@@ -28,7 +28,6 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time, Dur
   batch_delay_ =
       std::min(recovery_.get_batch_delay(TrafficClass::kSmall), context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
-  if (!is_yield_requested()) yielding_sequence_.reset();
   // The latest batch may have followed an interval from before an idle period. Otherwise an interval is at
   // least half of the previous one.
   if (next_bulk_time_ > arrival_time)
@@ -238,17 +237,12 @@ Duration SendScheduler::get_bulk_interval(TimePoint now) const {
   const Duration client_delay = context_.client_bulk_delay.get_next_interval(
       std::min(context_.get_client_delay_controller().get_current_delay(now),
                context_.options.tuning.max_batch_delay));
-  if (is_yield_requested()) return client_delay;
   return std::max(recovery_.get_batch_delay(TrafficClass::kBulk), client_delay);
 }
 
 TimePoint SendScheduler::get_bulk_time() const {
   if (!flows_.has_bulk_flow()) return TimePoint{};
-  const TimePoint time =
-      std::max(flows_.get_pacer(TrafficClass::kBulk).get_departure_time(), next_bulk_time_);
-  const bool is_yielding =
-      yielding_sequence_ && yielding_sequence_ == exchange_.get_transfers().find_first_long_transfer();
-  return is_yielding ? std::max(time, yield_end_time_) : time;
+  return std::max(flows_.get_pacer(TrafficClass::kBulk).get_departure_time(), next_bulk_time_);
 }
 
 TransferSet::Demand SendScheduler::get_bulk_demand(TimePoint now) const {
@@ -266,6 +260,8 @@ TransferSet::Demand SendScheduler::get_bulk_demand(TimePoint now) const {
 void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
   flows_.start_bulk_flow();
   flows_.record_busy_state(TrafficClass::kBulk, now);
+  if (const std::uint8_t rate_code = exchange_.get_transfers().take_granted_rate(); rate_code != 0)
+    flows_[TrafficClass::kBulk].raise_rate(decode_rate(rate_code));
   if (now < get_bulk_time()) return;
   const Pacer& pacer = flows_.get_pacer(TrafficClass::kBulk);
   const std::size_t previous_bytes = pacer.get_bytes_in_flight();
@@ -279,11 +275,6 @@ void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
 
   const auto byte_count = static_cast<std::int64_t>(pacer.get_bytes_in_flight() - previous_bytes);
   next_bulk_time_ = now + get_bulk_interval(now) * byte_count / std::int64_t{kMaxBatchBytes};
-  // A yielding transfer sends only to learn when it may continue, and keeps its window for then.
-  if (is_yield_requested() && byte_count > 0) {
-    yielding_sequence_ = exchange_.get_transfers().find_first_long_transfer();
-    yield_end_time_ = now + compute_yield_gap(pacer.limits.max_gap);
-  }
 }
 
 // The class of a queued call is not known yet. Beside a transfer it is taken to be another one.

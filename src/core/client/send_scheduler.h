@@ -70,7 +70,6 @@ class SendScheduler {
   TimePoint get_batch_end_time() const;
   /// Returns when the CallBackoff lets the unsent calls leave. Requires one.
   TimePoint get_backoff_end_time() const;
-  bool is_yield_requested() const { return recovery_.get_batch_delay(TrafficClass::kBulk) == kYieldInterval; }
   /// Returns the interval that transfers leave per full GSO batch.
   Duration get_bulk_interval(TimePoint now) const;
   void update_client_batch_delay(TimePoint due_time, TimePoint now);
@@ -108,9 +107,6 @@ class SendScheduler {
   int collection_score_ = 0;
   /// A busy server or client thread lets no bulk batch leave before this time.
   TimePoint next_bulk_time_;
-  /// No bulk batch leaves before `yield_end_time_` while this call is the first transfer.
-  std::optional<std::uint64_t> yielding_sequence_;
-  TimePoint yield_end_time_;
   BurstRedundancy redundancy_;
   DeferredCopies deferred_copies_;
 };

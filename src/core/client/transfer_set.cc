@@ -16,6 +16,9 @@ constexpr std::uint32_t kOldestTransferPeriod = 8;
 constexpr std::size_t kMaxOvertakingBytes = 4 * kMaxShortTransferBytes;
 /// Below that of every priority, and even like those of long transfers.
 constexpr int kResolutionRank = 2 * static_cast<int>(Priority::kLow) - 2;
+/// A paused transfer asks this often whether it may continue.
+constexpr int kProbesPerTimeout = 16;
+constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(100);
 constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
 
 /// Makes room for a PUSH with the start of `byte_count` bytes.
@@ -27,14 +30,11 @@ constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
 
 bool is_unsent(const Call& call) { return !call.is_transmitted; }
 
-/// A response goes ahead of requests, or its call would wait in the queue twice. A started request that waits
-/// can end as unknown, and the responses of later calls could starve a request, so each of these cases
-/// requires a much larger request.
+/// A response passes the requests of later calls, or its call would wait in the queue twice.
 bool may_overtake(const DetachedCall& pull, const DetachedCall& other) {
-  if (other.state != CallState::kPushing || other.transfer->rank != pull.transfer->rank) return false;
-  const bool is_later_call = other.submit_time >= pull.submit_time && other.deadline >= pull.deadline;
-  const bool is_much_larger = other.request_bytes >= 2 * pull.transfer->response_bytes;
-  return other.is_transmitted ? is_later_call && is_much_larger : is_later_call || is_much_larger;
+  return other.state == CallState::kPushing && other.transfer->rank == pull.transfer->rank &&
+         (other.submit_time > pull.submit_time ||
+          (other.submit_time == pull.submit_time && is_unsent(other)));
 }
 
 }  // namespace
@@ -66,7 +66,7 @@ void TransferSet::start_transfer(DetachedCall& call, const RangeScheduler& sched
     ++transfer_count_;
   }
   call.transfer->scheduler = scheduler;
-  call.transfer->awaits_admission = false;
+  call.transfer->state = Transfer::State::kRunning;
   // A request counts with its allowance, or new calls would starve the pulls of earlier ones.
   const std::size_t byte_count =
       scheduler.get_unsent_bytes() +
@@ -79,6 +79,15 @@ void TransferSet::start_transfer(DetachedCall& call, const RangeScheduler& sched
 void TransferSet::demote_pull(DetachedCall& call) {
   call.transfer->rank = kResolutionRank;
   schedule_transfer(call);
+}
+
+void TransferSet::apply_grant(DetachedCall& call, std::uint8_t rate_code, TimePoint now) {
+  granted_rate_code_ = rate_code;
+  if (rate_code != 0) return;
+  if (call.state != CallState::kPushing && call.state != CallState::kPulling) return;
+  call.transfer->state = Transfer::State::kPaused;
+  probe_time_ = std::min(
+      probe_time_, now + std::min((call.deadline - call.submit_time) / kProbesPerTimeout, kMaxProbeInterval));
 }
 
 void TransferSet::stop_transfer(DetachedCall& call) {
@@ -96,11 +105,6 @@ void TransferSet::visit_unsent_calls(const std::function<void(DetachedCall&)>& v
 DetachedCall* TransferSet::find_first_unsent_call() {
   const auto call = std::find_if(transfers_.begin(), transfers_.end(), is_unsent);
   return call != transfers_.end() ? &*call : nullptr;
-}
-
-const DetachedCall& TransferSet::get_last_unsent_call(Priority priority) const {
-  return *std::find_if(transfers_.rbegin(), transfers_.rend(),
-                       [priority](const Call& call) { return is_unsent(call) && call.priority == priority; });
 }
 
 void TransferSet::schedule_transfer(DetachedCall& call) {
@@ -123,6 +127,7 @@ void TransferSet::allocate_responses(TimePoint now) {
   for (auto next = pulls_awaiting_memory_.begin(); next != pulls_awaiting_memory_.end();) {
     DetachedCall& call = *next++;
     if (try_allocate_response(*call.transfer)) {
+      call.transfer->state = Transfer::State::kRunning;
       schedule_transfer(call);
     } else if (!call.transfer->allocation_failure_time) {
       return;
@@ -208,6 +213,11 @@ std::optional<Buffer> TransferSet::store_fragment(DetachedCall& call, const Data
 void TransferSet::run_timers(TimePoint receive_horizon) {
   if (receive_horizon >= allocation_retry_time_) allocate_responses(receive_horizon);
   backoff_.expire_backoff(receive_horizon);
+  if (receive_horizon < probe_time_) return;
+  probe_time_ = TimePoint::max();
+  for (DetachedCall& call : transfers_) {
+    if (call.transfer->state == Transfer::State::kPaused) call.transfer->state = Transfer::State::kProbeDue;
+  }
 }
 
 // Pushed bytes are delivered if their packet is acknowledged, pulled bytes if the reassembly has them.
@@ -233,7 +243,8 @@ bool TransferSet::settle_range(DetachedCall& call, const SentItem& item, std::si
   if (call.state != (is_push ? CallState::kPushing : CallState::kPulling)) return false;
 
   transfer.scheduler.settle_bytes(item.range.size());
-  transfer.awaits_admission &= missing_count > 0;
+  if (transfer.state == Transfer::State::kProbeSent && missing_count == 0)
+    transfer.state = Transfer::State::kRunning;
   if (!is_push && !transfer.response) {
     // Lost bytes would hold credits that the responses ahead of this one need to finish.
     transfer.scheduler.restart_message();
@@ -259,8 +270,12 @@ std::size_t TransferSet::count_sendable_bytes(const DetachedCall& call) const {
       (calls_.count_free_sequences() == 0 || backoff_.is_blocking(call.request_bytes)))
     return 0;
   const RangeScheduler& scheduler = transfer.scheduler;
-  if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0 || transfer.awaits_admission)
+  if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0 ||
+      transfer.state == Transfer::State::kPaused || transfer.state == Transfer::State::kProbeSent)
     return scheduler.get_lost_bytes();
+  if (transfer.state == Transfer::State::kProbeDue)
+    return scheduler.get_outstanding_bytes() > 0 ? 0
+                                                 : std::min(scheduler.get_unsent_bytes(), kMinFragmentBytes);
   const std::size_t credit_bytes =
       (1 + transfer.shared_credit_count + calls_.count_free_shared_credits(call)) *
       (is_pull ? get_reply_fragment_bytes() : channel_.get_fragment_bytes());
@@ -364,6 +379,8 @@ bool TransferSet::write_ranges(PacketBuilder& builder, DetachedCall& call, std::
     builder.get_writer().append_frame<PullFrame>(call.sequence, call.session->index, range.begin,
                                                  range.size());
     record_pull(builder, call, SentItem::Kind::kPull, range, pull_budget);
+    if (call.transfer->state == Transfer::State::kProbeDue)
+      call.transfer->state = Transfer::State::kProbeSent;
   }
   return true;
 }
@@ -385,13 +402,16 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
     calls_.assign_sequence(call);
     if (call.is_timed()) call.record_transmission(builder.get_paced_time(), builder.get_time());
     call.is_transmitted = true;
+    call.transfer->start_time = builder.get_time();
     LoadShedder::record_transmission(call, builder.get_time());
     ++context_.statistics.calls_transmitted;
     add_duration(call.session->peer->statistics->queue_nanoseconds, builder.get_time() - call.submit_time);
     backoff_.record_new_transfer(call.request_bytes, builder.get_time());
     // A refusal is likely, so only a few bytes leave until the server has answered them.
-    call.transfer->awaits_admission = backoff_.is_active(call.request_bytes);
-    if (call.transfer->awaits_admission) max_bytes = std::min(max_bytes, kMinFragmentBytes);
+    if (backoff_.is_active(call.request_bytes)) {
+      call.transfer->state = Transfer::State::kProbeDue;
+      max_bytes = std::min(max_bytes, kMinFragmentBytes);
+    }
   }
   BatchWriter& writer = builder.get_writer();
   Transfer& transfer = *call.transfer;
@@ -420,9 +440,9 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
     call.message.visit_pieces(range, [&](ByteView piece) {
       std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
     });
-  } while (max_bytes > 0 && !transfer.awaits_admission &&
-           reserve_push(builder, method_encoder_, call, max_bytes));
+  } while (max_bytes > 0 && reserve_push(builder, method_encoder_, call, max_bytes));
   writer.set_prefetch_range(call.message.get_body_from(range.end));
+  if (transfer.state == Transfer::State::kProbeDue) transfer.state = Transfer::State::kProbeSent;
 }
 
 std::size_t TransferSet::grant_allowance(PacketBuilder& builder, DetachedCall& call,

@@ -34,6 +34,10 @@ class TransferSet {
   /// `call` has completed and only its resolution needs the response. Calls that can still meet their
   /// deadlines go first.
   void demote_pull(DetachedCall& call);
+  /// A `rate_code` of zero pauses the transfer of `call`, which others then pass.
+  void apply_grant(DetachedCall& call, std::uint8_t rate_code, TimePoint now);
+  /// Returns the rate code that the server has granted since the previous call, or zero.
+  std::uint8_t take_granted_rate() { return std::exchange(granted_rate_code_, 0); }
   /// `call` leaves its state. Its byte ranges in flight keep their credits.
   void stop_transfer(DetachedCall& call);
   void release_credits(DetachedCall& call) { set_shared_credits(call, 0); }
@@ -45,8 +49,6 @@ class TransferSet {
   void visit_unsent_calls(const std::function<void(DetachedCall&)>& visitor);
   /// Returns the next transfer that has sent nothing, or null.
   DetachedCall* find_first_unsent_call();
-  /// Requires such a transfer of `priority`.
-  const DetachedCall& get_last_unsent_call(Priority priority) const;
 
   /// Returns the response once it is complete.
   std::optional<Buffer> store_fragment(DetachedCall& call, const DataFrame& frame);
@@ -56,6 +58,16 @@ class TransferSet {
   /// The server is silent. If other connections wait for response memory, this discards the incomplete
   /// responses, which are pulled again once the server answers.
   void yield_response_memory();
+
+  /// `call` has its response, and so has made room for another transfer.
+  void record_success(const DetachedCall& call, TimePoint now) {
+    if (!call.transfer) return;
+    backoff_.record_admission(call.request_bytes);
+    if (call.transfer->start_time != TimePoint{})
+      call_duration_ += (now - call.transfer->start_time - call_duration_) / 4;
+  }
+  /// Returns the mean time from the first PUSH of a call to its response.
+  Duration get_call_duration() const { return call_duration_; }
 
   TransferBackoff& get_backoff() { return backoff_; }
   const TransferBackoff& get_backoff() const { return backoff_; }
@@ -79,21 +91,15 @@ class TransferSet {
   void write_frames(PacketBuilder& builder, std::size_t max_pull_bytes);
 
   /// Returns when run_timers next has work.
-  TimePoint get_timer_time() const { return std::min(allocation_retry_time_, backoff_.get_end_time()); }
+  TimePoint get_timer_time() const {
+    return std::min({allocation_retry_time_, probe_time_, backoff_.get_end_time()});
+  }
   /// Resumes transfers that waited for memory or a backoff.
   void run_timers(TimePoint receive_horizon);
 
   /// Includes the calls that are between their request and their response.
   std::size_t count_calls() const { return transfer_count_; }
   bool empty() const { return transfers_.empty(); }
-  /// Returns the sequence of the first transfer, if that has started and has over kMaxShortTransferBytes.
-  std::optional<std::uint64_t> find_first_long_transfer() const {
-    if (empty() || !transfers_.front().has_sequence()) return std::nullopt;
-    const DetachedCall& call = transfers_.front();
-    const std::size_t byte_count =
-        call.state == CallState::kPulling ? call.transfer->response_bytes : call.request_bytes;
-    return byte_count > kMaxShortTransferBytes ? std::optional(call.sequence) : std::nullopt;
-  }
   /// Returns the response bytes that were pulled and are expected to arrive.
   std::size_t get_pulled_bytes() const { return pulled_bytes_; }
   std::size_t get_reply_fragment_bytes() const;
@@ -130,7 +136,11 @@ class TransferSet {
   /// How much more the short transfers have moved lately than the long ones.
   std::size_t overtaking_bytes_ = 0;
   TimePoint allocation_retry_time_ = TimePoint::max();
+  /// When the paused transfers probe again.
+  TimePoint probe_time_ = TimePoint::max();
+  Duration call_duration_{};
   std::uint32_t batch_count_ = 0;
+  std::uint8_t granted_rate_code_ = 0;
   TransferBackoff backoff_;
   CoreContext& context_;
   const Channel& channel_;

@@ -13,11 +13,6 @@ namespace crpc::detail {
 inline constexpr std::int64_t kBulkShareDivisor = 10;
 /// That share is at most 250 MB/s, which it carries on a fast host with GSO and GRO.
 inline constexpr Duration kMaxBulkTimePerByte{4};
-/// This is no interval: it asks the client's current transfer to yield the link.
-inline constexpr Duration kYieldInterval = std::chrono::microseconds(UINT16_MAX);
-
-/// Returns the time between the batches of a yielding transfer. `max_wait` is a quarter of its timeout.
-inline Duration compute_yield_gap(Duration max_wait) { return std::min(kYieldInterval, max_wait / 4); }
 
 /// Selects the interval that each transfer leaves per full GSO batch, so that transfers do not queue in one
 /// socket, ahead of small calls. Smaller windows would do that too, but with short batches, which cost a host

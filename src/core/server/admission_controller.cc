@@ -50,9 +50,26 @@ bool AdmissionController::refuse_for_overload(ServerConnection& connection, cons
   return true;
 }
 
-RefusalReason AdmissionController::check_backlog(TransferBacklog& backlog, std::size_t message_bytes,
-                                                 std::size_t own_count, double expected_demand) const {
-  return message_bytes < kMinTrackedTransferBytes || backlog.admit_transfer(expected_demand, own_count, now_)
+RefusalReason AdmissionController::check_link(const ServerConnection& connection,
+                                              const RegisteredMethod& method, std::size_t request_bytes,
+                                              Duration time_remaining) const {
+  const std::size_t response_bytes = method.response_estimate->get_bytes();
+  const auto admit_message = [&](TransferBacklog& backlog, std::size_t message_bytes,
+                                 std::size_t pending_bytes, bool is_shed_by_client) {
+    if (message_bytes < kMinTrackedTransferBytes) return true;
+    // The request and the response divide the time by their sizes.
+    const double fraction =
+        static_cast<double>(message_bytes) / static_cast<double>(request_bytes + response_bytes);
+    return backlog.admit_transfer(
+        {connection.id, message_bytes, pending_bytes,
+         std::chrono::duration_cast<Duration>(fraction * time_remaining), is_shed_by_client},
+        now_);
+  };
+  // A client does not foresee a long or a deferred response.
+  const bool is_foreseen = response_bytes <= kMaxShortTransferBytes && method.deferred_call_count == 0;
+  return admit_message(shared_state_.pushes, request_bytes, 0, true) &&
+                 admit_message(shared_state_.pulls, response_bytes,
+                               method.deferred_call_count * response_bytes, is_foreseen)
              ? RefusalReason::kNone
              : RefusalReason::kTransferBacklog;
 }
@@ -62,12 +79,9 @@ RefusalReason AdmissionController::check_push(ServerConnection& connection, Meth
   const std::size_t byte_count = SideTable::kCallReserveBytes + message_bytes;
   const std::size_t held_bytes = connection.side_table.get_charged_bytes();
   if (memory_.can_use_reserve(method, byte_count, held_bytes)) return RefusalReason::kNone;
-  if (!memory_.has_room_for_message(byte_count, held_bytes)) {
-    connection.transfers.is_slow = true;
-    return RefusalReason::kMemoryLimit;
-  }
-  if (!connection.transfers.is_slow || is_control_method(method)) return RefusalReason::kNone;
-  return check_backlog(shared_state_.pushes, message_bytes, connection.transfers.active_count);
+  if (memory_.has_room_for_message(byte_count, held_bytes)) return RefusalReason::kNone;
+  shared_state_.pushes.limit_connection(connection.id, now_);
+  return RefusalReason::kMemoryLimit;
 }
 
 // Responses without a reservation count only when memory is scarce, because they rarely exist all at once.
@@ -81,36 +95,18 @@ bool AdmissionController::has_response_memory(const ServerConnection& connection
                                        connection.side_table.get_charged_bytes());
 }
 
-RefusalReason AdmissionController::check_pull(ServerConnection& connection, RegisteredMethod& method,
-                                              std::size_t request_bytes, Duration time_remaining) {
-  if (!has_response_memory(connection, method)) {
-    connection.transfers.is_slow = true;
-    return RefusalReason::kResponseMemoryLimit;
-  }
-  const std::size_t response_bytes = method.response_estimate->get_bytes();
-  // The responses of deferred calls are not in the backlog yet.
-  const auto expected_bytes = static_cast<double>(method.deferred_call_count * response_bytes);
-  // A call with a long request uses both directions, so its latest transfer in either one decides.
-  const bool is_slow = connection.transfers.is_slow ||
-                       (connection.transfers.has_slow_response && request_bytes <= kMaxShortTransferBytes);
-  if (!is_slow) return RefusalReason::kNone;
-  // A client sheds its own queue of transfers, but does not foresee a long response.
-  const std::size_t own_count =
-      response_bytes <= kMaxShortTransferBytes ? connection.transfers.active_count : 0;
-  return check_backlog(shared_state_.pulls, response_bytes, own_count,
-                       compute_rate(expected_bytes, time_remaining));
-}
-
 void AdmissionController::track_transfer(ServerConnection& connection, SideEntry& entry,
-                                         const CallLifetime& lifetime) {
+                                         const CallLifetime& lifetime, bool may_pause) {
   const std::size_t message_bytes =
       entry.request ? entry.request->get_message().size() : entry.response.size();
   const TimePoint now = clock_.get_recent_time();
   entry.transfer = std::make_unique<TrackedTransfer>(
       TrackedTransfer::Parameters{connection.id, entry.sequence, message_bytes,
-                                  std::min(now, lifetime.deadline), lifetime, !entry.request},
+                                  std::min(now, lifetime.deadline), lifetime, !entry.request, may_pause},
       entry.request ? shared_state_.pushes : shared_state_.pulls, connection.transfers);
   transfers_.add_transfer(*entry.transfer);
+  if (entry.allowance_bytes > 0 && entry.transfer->is_active())
+    entry.transfer->record_range(entry.allowance_bytes, now);
 }
 
 const TrackedTransfer* AdmissionController::take_expired_transfer(TimePoint now) {

@@ -105,9 +105,13 @@ class AdmissionController {
     if (!method.admit_deferred_call(time_remaining, now_)) return RefusalReason::kHandlerBacklog;
     return RefusalReason::kNone;
   }
-  /// For a `method` with large responses.
-  RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method, std::size_t request_bytes,
-                           Duration time_remaining);
+  /// For a call whose request or expected response is large.
+  RefusalReason check_link(const ServerConnection& connection, const RegisteredMethod& method,
+                           std::size_t request_bytes, Duration time_remaining) const;
+  /// The memory had no room for a response of `connection`.
+  void limit_responses(const ServerConnection& connection) {
+    shared_state_.pulls.limit_connection(connection.id, now_);
+  }
   /// True if a new call of `method` is expected to find memory for its large response.
   bool has_response_memory(const ServerConnection& connection, const RegisteredMethod& method) const;
   RefusalReason check_push(ServerConnection& connection, MethodId method, std::size_t message_bytes);
@@ -115,12 +119,13 @@ class AdmissionController {
   // Transfers.
 
   /// Starts to track the large request or response that `entry` now holds.
-  void track_transfer(ServerConnection& connection, SideEntry& entry, const CallLifetime& lifetime);
+  void track_transfer(ServerConnection& connection, SideEntry& entry, const CallLifetime& lifetime,
+                      bool may_pause = true);
   /// The client has pushed or pulled a byte range of `entry` that ends at `end_offset`.
-  void record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
-    const bool is_active = entry.transfer && entry.transfer->is_active();
-    has_transfer_range_ |= is_active;
-    connection.transfers.is_yielding = is_active && entry.transfer->record_range(end_offset, now_);
+  TransferBacklog::Grant record_range(const SideEntry& entry, std::size_t end_offset) {
+    if (!entry.transfer || !entry.transfer->is_active()) return {};
+    has_transfer_range_ = true;
+    return entry.transfer->record_range(end_offset, now_);
   }
   TimePoint get_transfer_expiry_time() const { return transfers_.get_expiry_time(); }
   /// Takes expired transfers out of their backlogs, until it finds a discardable one. Returns that, or null.
@@ -141,8 +146,6 @@ class AdmissionController {
   }
   /// Returns whether a call that has waited too long is refused. If so, `connection` has a retry time.
   bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
-  RefusalReason check_backlog(TransferBacklog& backlog, std::size_t message_bytes, std::size_t own_count,
-                              double expected_demand = 0) const;
 
   TimePoint now_;
   /// Of the current packet, and of that or an older one that it has overtaken.

@@ -100,13 +100,17 @@ inline RefusalReason CallDispatcher::check_admission(MethodId method, Registered
                                                                     parameters.get_remaining_time())
                                             : RefusalReason::kNone;
   const std::size_t response_bytes = target->estimate_response_bytes();
-  if (reason != RefusalReason::kNone || response_bytes == 0 ||
-      memory_.can_use_reserve(method, response_bytes, get_connection().side_table.get_charged_bytes()))
+  if (reason != RefusalReason::kNone || (response_bytes == 0 && request_bytes <= kMaxSmallMessageBytes))
     return reason;
-  if (is_sheddable)
-    return admission_.check_pull(get_connection(), *target, request_bytes, parameters.get_remaining_time());
-  return admission_.has_response_memory(get_connection(), *target) ? RefusalReason::kNone
-                                                                   : RefusalReason::kResponseMemoryLimit;
+  if (response_bytes > 0 &&
+      !memory_.can_use_reserve(method, response_bytes, get_connection().side_table.get_charged_bytes()) &&
+      !admission_.has_response_memory(get_connection(), *target)) {
+    admission_.limit_responses(get_connection());
+    return RefusalReason::kResponseMemoryLimit;
+  }
+  return is_sheddable ? admission_.check_link(get_connection(), *target, request_bytes,
+                                              parameters.get_remaining_time())
+                      : RefusalReason::kNone;
 }
 
 bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
@@ -219,7 +223,8 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   get_connection().side_table.start_request(entry, std::move(request), memory_);
   const TimePoint arrival_time = admission_.get_arrival_time();
   admission_.track_transfer(get_connection(), entry,
-                            {arrival_time, arrival_time + frame.parameters.get_remaining_time()});
+                            {arrival_time, arrival_time + frame.parameters.get_remaining_time()},
+                            !is_control_method(method));
   return &entry;
 }
 
@@ -243,7 +248,8 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
     ++statistics_.datagrams_malformed;
     return;
   }
-  admission_.record_range(get_connection(), *entry, std::size_t{frame.offset} + frame.payload_bytes);
+  if (const auto rate = admission_.record_range(*entry, std::size_t{frame.offset} + frame.payload_bytes))
+    replies_.write_grant(frame.sequence, *rate);
   if (entry->request->is_complete()) {
     entry->allowance_bytes = take_pull_budget(frame.allowance_bytes);
     execute_transfer(*entry, frame.parameters);
@@ -317,7 +323,9 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   const Range range{offset, offset + take_pull_budget(frame.byte_count)};
   record_transfer_bytes(range.size());
   replies_.write_range(frame.sequence, response, range, entry == nullptr);
-  if (entry != nullptr) admission_.record_range(get_connection(), *entry, range.end);
+  if (entry == nullptr) return;
+  if (const auto rate = admission_.record_range(*entry, range.end))
+    replies_.write_grant(frame.sequence, *rate);
 }
 
 void CallDispatcher::expire_transfers(TimePoint now) {

@@ -128,10 +128,8 @@ void ReplyWriter::open_next_datagram() {
 
 Duration ReplyWriter::get_next_interval(bool is_bulk) const {
   if (!is_bulk) return batch_delay_.get_next_interval();
-  if (connection_->transfers.is_yielding) return kYieldInterval;
-  const Duration interval = context_.server_bulk_delay.get_next_interval(
+  return context_.server_bulk_delay.get_next_interval(
       std::min(batch_delay_.get_delay(), kMaxBulkTimePerByte * std::int64_t{kMaxBatchBytes}));
-  return std::min(interval, kYieldInterval - std::chrono::microseconds(1));
 }
 
 PacketAck ReplyWriter::make_current_ack() const {

@@ -70,6 +70,11 @@ class ReplyWriter {
   void write_side_entry(SideEntry& entry, bool is_polled = false);
   /// Repeats what the connection records about `sequence`, if anything.
   void repeat_answer(std::uint64_t sequence);
+  /// `rate` is in bytes per second. Zero pauses the transfer of `sequence`.
+  void write_grant(std::uint64_t sequence, double rate) {
+    const std::uint8_t rate_code = rate > 0 ? encode_rate(rate * 1e-6) : 0;
+    write_entry(RunType::kRepeatedAnswers, sequence, AnswerKind::kGrant, get_layout_bytes(rate_code));
+  }
   /// Writes the bytes of `range` that `response` has.
   void write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window);
   void write_key_choice(const KeyChoiceFrame& choice) {

@@ -33,7 +33,7 @@ enum FrameType : std::uint64_t {
   kKeyChoice,
 };
 
-enum AnswerKind : std::uint64_t { kResponse, kFailure, kRefusal, kPending, kReceiving };
+enum AnswerKind : std::uint64_t { kResponse, kFailure, kRefusal, kPending, kReceiving, kGrant };
 
 /// The sizes of the frames that the auditor skips, without the type.
 using FrameSizes = std::map<std::uint64_t, std::size_t>;
@@ -305,7 +305,7 @@ void ConnectionAuditor::audit_answers(ByteReader& reader, bool is_from_side_tabl
     const std::uint64_t kind_and_length = entries.read_integer(2);
     const std::uint64_t kind = kind_and_length >> 12;
     const std::string_view payload = entries.read_bytes(kind_and_length & 4095);
-    if (kind > kReceiving) throw ProtocolError(fmt::format("answer kind {} is not defined", kind));
+    if (kind > kGrant) throw ProtocolError(fmt::format("answer kind {} is not defined", kind));
     if (kind == kPending) ++context_.findings.counts["pending_frames"];
     Call* call = find_answered_call(sequence);
     if (call == nullptr) continue;

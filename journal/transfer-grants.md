@@ -1,0 +1,60 @@
+# Grants for transfers
+
+## The problem
+
+An overloaded link had a `QueueMonitor` with an onset and an exit, two slow flags per connection with a hysteresis, a majority rule, an idle rule, and yielding, which was
+signalled by a reserved batch delay. Bursts on a long path, short transfers in both directions, and overloads of handlers with large responses still lost most of their goodput.
+
+## Options
+
+**Start a few transfers at a time,** as a Homa receiver does. This was rejected on paper. The server does not know whether its clients share a bottleneck: 20 clients that each need 0.7 of
+their timeout on a link of their own must all start at once, and 50 on one link must not. Only lateness tells them apart. So all start, and grants begin when some are late.
+
+**Let excess calls wait instead of refusing them.** A response cannot wait before its handler has run without a new state of the call, and refusals for memory need the client's backoff anyway.
+
+**One overload state per direction, from the sum of the needed rates.** This was built first. A transfer near its deadline needs any rate, and samples that followed the earliest
+deadline shrank to 100 us, so the state oscillated. 200 connections with 64 KiB each way kept 32 calls/s of 440.
+
+**One state per connection** was kept. "This connection was late" is both the evidence of an overload and the exemption of fast clients.
+
+## What each change gained
+
+Virtual time, seed 1. "Both" is 40 connections with 64 KiB each way, and "hundreds" is 200 of them; 440 calls/s fit. "Workers" counts late calls behind a slower link.
+The bursts are 50 transfers on a path of 20 ms, of which 14 fit.
+
+| Variant | Both | Hundreds | Workers | Burst of responses | Burst of requests |
+|---|---|---|---|---|---|
+| Before | 290 | 132 | 870 | 3 | 0 |
+| One state per direction, and a pause per transfer | 226 | 32 | 541 | 3 | not reached |
+| One state per connection, admission by the remaining bytes | 317 | 262 | 183 | 3 | 1 |
+| Admission by the granted rates | 330 | 264 | 194 | 2 | 1 |
+| The client starts no call with less than 1.5 recent durations remaining | 411 | 311 | 0 | 2 | 1 |
+| GRANT states a rate | 401 | 309 | 0 | 8 | 6 |
+| Pauses start after one sample without growth, not two | | | | 8 | 7 |
+
+- **The remaining bytes understate the load** by half, because later transfers slow earlier ones. 50 clients in closed loops finished 11 per second instead of 14.
+- **Half of the problem was in the client.** Its queue delivered calls with 10 ms of their timeout remaining, and no rule of the server could use those. The new rule also replaced the comparison with the last queued call.
+- **A pause alone frees nothing on a long path.** The eight granted windows needed 400 ms to claim the link.
+- **Pausing the last round trips of a transfer costs more than it frees.** With responses of 70 KB and an overloaded handler, 4 of 30 seeds fell to 666 to 834 calls/s of 980. Sparing the last 132 KiB left 1 of 30,
+  and an admission load of a quarter instead of a third left none.
+- **A success of the connection ends its backoff.** Without that, 40 connections with a timeout of 100 ms kept 430 calls/s of 960, against a limit of 480.
+
+`crpc-simulate-control transfer-load`, seeds 1 to 40: the mean goodput rose from 89% to 95%, and the worst from 79% to 82%.
+
+## Deletions that failed
+
+| Deleted | Effect |
+|---|---|
+| The hold of new calls behind a backlog of pulls | A lone client with responses of 64 KiB and a timeout of 100 ms kept 223 calls/s, against a limit of 250 |
+| The socket's exemption of methods with long responses | On 2 of 5 seeds, 8 of 10 transfers finished beside an overload of small calls |
+| Counting a refusal for memory as late | Each wave of 50 clients that found memory repeated the overload: 6 to 9 calls/s instead of 14 |
+| Half of the sample's duration | A feasible load of requests was paused during its slow start, on 10 of 10 seeds |
+
+## Wrong guess
+
+Responses within their allowance were never counted as progress. They left the backlog incomplete, so their connection counted as late on an idle link.
+
+## Open
+
+Four clients of a handler of 1 ms get about 590 responses of 300 KB per second, and 234 before. The test's 850 would need 255 MB/s from a saturated thread, which
+[gives its transfers](transfer-time-share.md) at most 250 MB/s.
