@@ -35,6 +35,7 @@ did not help: the same wrong number in two places was a known issue. But each st
 Otherwise `import` refuses, until `--assume-complete`.
 
 One case stays undetectable: an old copy of a journal that lacks only transfers within its own shard, if there are no current receipts. The files have no trace of it.
+At first such a set imported without any flag, and `first_release/backup1` lost a transfer silently. Now every import needs the operator's word, at least `--assume-current`.
 
 ## Tests
 

@@ -35,6 +35,14 @@ class JournalMerger {
           fmt::format("nothing was imported; findings: {}{}\nCorrect the list of journals, or pass {}",
                       finding_count_, findings_, has_loss_ ? "--accept-loss" : "--assume-complete"));
     }
+    // Any prefix of the journals that omits only transfers within a shard is a consistent set. Receipts
+    // expose it only if they are newer, and from the gateway that made those transfers.
+    if (!options_.assumes_current && !options_.assumes_complete && !options_.accepts_loss) {
+      throw crpc::Error(
+          "nothing was imported: the journals are consistent, but an old copy would be too, and would lose "
+          "its later transfers. If each is the file that its shard's last primary wrote, pass "
+          "--assume-current");
+    }
     std::vector<Step> steps;
     for (const auto& [kind, transfers] : transfers_) {
       for (const Transfer& transfer : transfers) steps.push_back(transfer.make_step(kind));

@@ -14,7 +14,9 @@ struct ImportOptions {
   std::vector<std::string> journal_paths;
   /// The receipts of the last gateway. The first release had none.
   std::string receipt_directory{};
-  /// Accepts a set that nothing proves to be complete.
+  /// Confirms that no journal is an old copy, which nothing in the files can prove.
+  bool assumes_current = false;
+  /// Also accepts a set that nothing proves to be complete.
   bool assumes_complete = false;
   /// Also accepts a set that provably lacks steps.
   bool accepts_loss = false;

@@ -21,6 +21,7 @@ struct Arguments {
   std::string faults;
   std::string service = "payments";
   std::string store;
+  crpc::replication::EtcdOptions etcd;
   std::string data_directory;
   std::string seeds;
   std::string shard_key_path;
@@ -74,7 +75,7 @@ void drain_after_signal(auto& server, const sigset_t& signals) {
 void run_shard(const Arguments& arguments) {
   const sigset_t signals = block_exit_signals();
   Shard shard({.server = make_server_options(arguments, arguments.service),
-               .store = crpc::replication::open_store(arguments.store, {}),
+               .store = crpc::replication::open_store(arguments.store, arguments.etcd),
                .data_directory = arguments.data_directory,
                .operator_identities = {"operator"}});
   drain_after_signal(shard.replica, signals);
@@ -168,6 +169,11 @@ int main(int argc, char** argv) {
   };
   CLI::App* shard = add_role("shard", "Run one replica of a shard", payments::run_shard);
   shard->add_option("--store", arguments.store, "file:DIRECTORY or etcd:HOST:PORT,...")->required();
+  shard->add_option("--etcd-ca-file", arguments.etcd.ca_file,
+                    "The authority of etcd's certificates; enables TLS");
+  shard->add_option("--etcd-certificate-file", arguments.etcd.certificate_file,
+                    "The client certificate for etcd");
+  shard->add_option("--etcd-key-file", arguments.etcd.key_file, "The private key of that certificate");
   shard->add_option("--data-directory", arguments.data_directory)
       ->required()
       ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
@@ -182,6 +188,8 @@ int main(int argc, char** argv) {
   import->add_option("--journals", arguments.import.journal_paths, "That of each shard, by index")
       ->required();
   import->add_option("--receipt-directory", arguments.import.receipt_directory, "That of the last gateway");
+  import->add_flag("--assume-current", arguments.import.assumes_current,
+                   "Confirm that no file is an old copy");
   import->add_flag("--assume-complete", arguments.import.assumes_complete,
                    "Accept journals that nothing proves complete");
   import->add_flag("--accept-loss", arguments.import.accepts_loss, "Accept journals that lack steps");

@@ -7,35 +7,22 @@ namespace payments {
 using crpc::replication::Operation;
 
 Shard::Shard(const crpc::replication::ReplicaOptions& options) : replica(state, options) {
-  replica.register_command(ShardService::kImportPage, {.allowed_identities = {"operator"}});
-  for (const auto& method :
-       {ShardService::kDebitAccount, ShardService::kCreditAccount, ShardService::kSettleTransfer})
-    replica.register_command(method, {.allowed_identities = {"gateway"}});
-  replica.register_query(ShardService::kListPendingTransfers, {.allowed_identities = {"gateway"}});
-  replica.register_query(ShardService::kGetTotal);
+  ShardService::register_methods(replica, state,
+                                 {.import_page = {.allowed_identities = {"operator"}},
+                                  .debit_account = {.allowed_identities = {"gateway"}},
+                                  .credit_account = {.allowed_identities = {"gateway"}},
+                                  .settle_transfer = {.allowed_identities = {"gateway"}},
+                                  .list_pending_transfers = {.allowed_identities = {"gateway"}}});
   replica.start();
 }
 
 void ShardState::apply_command(Operation& command) {
-  if (command.get_method() == ShardService::kImportPage.id)
-    return import_page(command.decode_input<StatePage>(), command);
-  if (!check_initialized(command)) return;
-  const Transfer transfer = Transfer::from_request(command.decode_input<TransferRequest>());
-  if (command.get_method() == ShardService::kDebitAccount.id) return debit_account(transfer, command);
-  apply_step(command.get_method() == ShardService::kCreditAccount.id ? Step::CREDIT : Step::SETTLEMENT,
-             transfer);
+  if (command.get_method() == ShardService::kImportPage.id || check_initialized(command))
+    ShardService::dispatch_operation(command, *this);
 }
 
 void ShardState::run_query(Operation& query) const {
-  if (!check_initialized(query)) return;
-  query.dispatch_method(ShardService::kListPendingTransfers, [this](const PendingQuery& request) {
-    return list_pending_transfers(request.shard_count());
-  });
-  query.dispatch_method(ShardService::kGetTotal, [this](const Query& /*request*/) {
-    Total total;
-    for (const auto& [account, balance] : balances_) total.set_amount(total.amount() + balance);
-    return total;
-  });
+  if (check_initialized(query)) ShardService::dispatch_operation(query, *this);
 }
 
 bool ShardState::check_initialized(Operation& operation) const {
@@ -57,7 +44,8 @@ void ShardState::import_page(const StatePage& page, Operation& command) {
   header_.set_is_initialized(page.is_last());
 }
 
-void ShardState::debit_account(const Transfer& transfer, Operation& command) {
+void ShardState::debit_account(const TransferRequest& request, Operation& command) {
+  const Transfer transfer = Transfer::from_request(request);
   if (transfer.amount <= 0) return command.decline("amount must be positive", INVALID_AMOUNT);
   if (!transfer.has_key_in(debits_) && !transfer.has_key_in(declines_)) {
     // A decline is recorded too. Otherwise a delayed attempt could succeed after the decline was reported.
@@ -69,9 +57,25 @@ void ShardState::debit_account(const Transfer& transfer, Operation& command) {
   command.decline("source_account has used transfer_id for a different transfer", TRANSFER_ID_REUSED);
 }
 
-TransferList ShardState::list_pending_transfers(std::uint32_t shard_count) const {
+Receipt ShardState::credit_account(const TransferRequest& request) {
+  apply_step(Step::CREDIT, Transfer::from_request(request));
+  return {};
+}
+
+Receipt ShardState::settle_transfer(const TransferRequest& request) {
+  apply_step(Step::SETTLEMENT, Transfer::from_request(request));
+  return {};
+}
+
+Total ShardState::get_total(const Query& /*query*/) const {
+  Total total;
+  for (const auto& [account, balance] : balances_) total.set_amount(total.amount() + balance);
+  return total;
+}
+
+TransferList ShardState::list_pending_transfers(const PendingQuery& query) const {
   // Each destination shard has its own limit, so an unavailable one does not keep the others off the list.
-  shard_count = std::max(shard_count, 1U);
+  const std::uint32_t shard_count = std::max(query.shard_count(), 1U);
   const std::uint32_t limit = std::clamp(50'000 / shard_count, 1U, 1000U);
   std::map<std::uint32_t, std::uint32_t> transfer_counts;
   TransferList list;

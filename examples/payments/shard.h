@@ -20,12 +20,17 @@ class ShardState final : public crpc::replication::StateMachine {
   void write_snapshot(crpc::replication::SnapshotWriter& writer) const override;
   void read_snapshot(crpc::replication::SnapshotReader& reader) override;
 
+  // The methods of the service Shard. The const ones are queries.
+  void import_page(const StatePage& page, crpc::replication::Operation& command);
+  void debit_account(const TransferRequest& request, crpc::replication::Operation& command);
+  Receipt credit_account(const TransferRequest& request);
+  Receipt settle_transfer(const TransferRequest& request);
+  TransferList list_pending_transfers(const PendingQuery& query) const;
+  Total get_total(const Query& query) const;
+
  private:
   /// Declines `operation` and returns false until the shard has its initial state.
   bool check_initialized(crpc::replication::Operation& operation) const;
-  void import_page(const StatePage& page, crpc::replication::Operation& command);
-  void debit_account(const Transfer& transfer, crpc::replication::Operation& command);
-  TransferList list_pending_transfers(std::uint32_t shard_count) const;
   /// Has no effect if the state has this step already.
   void apply_step(Step::Kind kind, const Transfer& transfer);
 

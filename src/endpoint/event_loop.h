@@ -96,6 +96,11 @@ class EventLoop {
   }
   /// Returns null unless the endpoint is a thread of a multi-threaded server.
   PoolThread* get_pool_thread() const { return pool_thread_.get(); }
+  /// kStatisticsMethod appends the result of `format_metrics` to the server's own metrics.
+  void set_extra_metrics(std::function<std::string()> format_metrics) {
+    format_extra_metrics_ = std::move(format_metrics);
+  }
+  std::string format_extra_metrics() const { return format_extra_metrics_ ? format_extra_metrics_() : ""; }
   /// See HeldCalls::list_sockets.
   std::vector<HeldCalls*> list_held_calls() const;
 
@@ -138,6 +143,7 @@ class EventLoop {
   /// An endpoint that listens has one of these two.
   std::unique_ptr<ServerEngine> server_;
   std::unique_ptr<PoolThread> pool_thread_;
+  std::function<std::string()> format_extra_metrics_;
   BatchReceiver receiver_;
   CallSource* call_source_ = nullptr;
   TaskQueue tasks_;

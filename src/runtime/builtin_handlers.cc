@@ -77,7 +77,8 @@ void answer_connections(ServerCall call, const ThreadGroup& threads) {
 void register_builtin_methods(Endpoint& endpoint, const ThreadGroup& threads) {
   endpoint.register_method(kPingMethod, answer_ping);
   endpoint.register_method(kStatisticsMethod, [&threads](ServerCall call) {
-    call.respond(as_bytes(format_prometheus(threads.get_statistics())));
+    call.respond(as_bytes(format_prometheus(threads.get_statistics()) +
+                          EventLoop::get_current().format_extra_metrics()));
   });
   endpoint.register_method(kConnectionsMethod,
                            [&threads](ServerCall call) { answer_connections(std::move(call), threads); });

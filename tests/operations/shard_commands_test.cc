@@ -66,6 +66,15 @@ TEST_F(ShardCommandsTest, MetricShowsThatALostStorePreventsTakeovers) {
   EXPECT_TRUE(has_store_error());
 }
 
+TEST_F(ShardCommandsTest, StatsHasTheMetricsOfTheServerAndOfTheReplica) {
+  start_shard();
+  const std::string path = directory.get_path("stats");
+  run_shell_command(
+      fmt::format("'{}' stats {} --key-file {} >{}", CRPC_TOOL_PATH, addresses[1], key_path, path));
+  EXPECT_THAT(read_whole_file(path),
+              AllOf(HasSubstr("\ncrpc_replica_epoch 1\n"), HasSubstr("\ncrpc_deferred_calls ")));
+}
+
 TEST_F(ShardCommandsTest, TransferMovesThePrimary) {
   start_shard();
   const std::uint64_t update_count = run_load();

@@ -18,7 +18,8 @@ ImportOptions list_journals(const std::string& set,
                             std::vector<std::string> names = {"shard0", "shard1", "shard2"}) {
   const std::string directory = PAYMENTS_JOURNALS + set + "/";
   for (std::string& name : names) name.insert(0, directory);
-  return {names, std::filesystem::exists(directory + "receipts") ? directory + "receipts" : ""};
+  return {names, std::filesystem::exists(directory + "receipts") ? directory + "receipts" : "",
+          /*assumes_current=*/true};
 }
 
 /// Returns each shard's total once the pending transfers have had time to finish.
@@ -76,6 +77,22 @@ TEST(PaymentsImport, ReceiptsExposeALossWithinOneShard) {
   EXPECT_THAT([&] { merge_journals(options); }, throws_error("backup1 lacks the confirmed entry 9"));
   options.receipt_directory.clear();
   EXPECT_THAT([&] { merge_journals(options); }, throws_error("without --receipt-directory"));
+}
+
+TEST(PaymentsImport, OldCopyThatNothingExposesNeedsTheOperatorsFlag) {
+  ImportOptions options = list_journals("first_release", {"shard0", "backup1", "shard2"});
+  EXPECT_EQ(merge_journals(options).size(), merge_journals(list_journals("first_release")).size() - 3);
+  options.assumes_current = false;
+  EXPECT_THAT([&] { merge_journals(options); }, throws_error("--assume-current"));
+
+  // The receipts of another gateway, or from the same backup, have not seen the lost transfer.
+  const crpc::test::TemporaryDirectory directory;
+  for (const char* name : {"shard-0", "shard-1", "shard-2"})
+    write_whole_file(directory.get_path(name), "0 0\n");
+  options = list_journals("second_release", {"shard0", "backup1", "shard2"});
+  options.receipt_directory = directory.get_path("");
+  options.assumes_current = false;
+  EXPECT_THAT([&] { merge_journals(options); }, throws_error("--assume-current"));
 }
 
 TEST(PaymentsImport, OmittedShardWithoutSharedTransfersIsNotAssumedAbsent) {

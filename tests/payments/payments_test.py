@@ -137,7 +137,7 @@ class Deployment(unittest.TestCase):
 
 class ImportTest(Deployment):
     def run_import(self, *names: str) -> "subprocess.CompletedProcess[str]":
-        return self.run_example("import", SEEDS, "--key-file", "operator.key",
+        return self.run_example("import", SEEDS, "--key-file", "operator.key", "--assume-current",
                                 "--receipt-directory", str(JOURNALS / "second_release/receipts"),
                                 "--journals", *(str(JOURNALS / "second_release" / name) for name in names))
 

@@ -23,7 +23,8 @@ TEST_F(ReplicaOperationTest, StatusAndMetricsShowRolesAndLag) {
     EXPECT_EQ(backup.lag_entries, is_paused ? 6 : 0);
   }
   EXPECT_EQ(kGetStatus.call_blocking(open_plain_session(1), {}).get_response().role, ReplicaRole::kBackup);
-  const std::string metrics = kGetMetrics.call_blocking(primary, {}).get_response();
+  const CallResult statistics = primary.call_blocking(kStatisticsMethod, ByteView());
+  const std::string metrics(as_text(statistics.response()));
   for (const char* line :
        {"\ncrpc_replica_epoch 1\n", "\ncrpc_replica_lag_entries 6\n",
         "\ncrpc_replica_commands_applied_total 5\n", "\ncrpc_replica_commit_latency_seconds_count 6\n"})
@@ -42,9 +43,9 @@ TEST_F(ReplicaOperationTest, OnlyReplicasAndOperatorsMayCallTheirMethods) {
   constexpr MethodId kConsensusMethod = 0xFF20;
   for (const ClusterKey& key : {keys[2], keys[3]}) {
     const Session caller = simulation.add_client({.credentials = key}).open_session(get_node(0));
-    for (const MethodId method : {kConsensusMethod, MethodId{kConsensusMethod + 1},
-                                  MethodId{kConsensusMethod + 2}, MethodId{kConsensusMethod + 3},
-                                  kGetStatus.id, kGetMetrics.id, kTransferPrimary.id, kRecoverShard.id})
+    for (const MethodId method :
+         {kConsensusMethod, MethodId{kConsensusMethod + 1}, MethodId{kConsensusMethod + 2},
+          MethodId{kConsensusMethod + 3}, kGetStatus.id, kTransferPrimary.id, kRecoverShard.id})
       EXPECT_THAT(call_method(caller, method), HasSubstr("permission_denied/not_executed"));
   }
   EXPECT_TRUE(

@@ -49,18 +49,35 @@ constexpr std::string_view kServiceTemplate = R"(
 /// The methods of {full_name}.
 struct {name}Service {{
 {constants}
-  struct Options {{
+  template <class MethodOptions>
+  struct BasicOptions {{
 {options}  }};
+  using Options = BasicOptions<::crpc::MethodOptions>;
 
   /// Registers the member functions of `implementation` on a crpc::Server or crpc::Endpoint. Each has a form
   /// that crpc::Method::register_handler accepts. `implementation` must outlive `server`.
   template <class Server, class Implementation>
+    requires(!requires {{ typename Server::MethodOptions; }})
   static void register_methods([[maybe_unused]] Server& server, [[maybe_unused]] Implementation& implementation,
                                [[maybe_unused]] const Options& options) {{
 {registrations}  }}
   template <class Server, class Implementation>
+    requires(!requires {{ typename Server::MethodOptions; }})
   static void register_methods(Server& server, Implementation& implementation) {{
     register_methods(server, implementation, Options{{}});
+  }}
+
+  /// For a crpc::replication::Replica and its state machine. Each const member function becomes a query, and
+  /// each other one a command. They have the forms that Operation::dispatch_method accepts.
+  template <class Replica, class State>
+    requires requires {{ typename Replica::MethodOptions; }}
+  static void register_methods([[maybe_unused]] Replica& replica, State& /*state*/,
+                               [[maybe_unused]] const BasicOptions<typename Replica::MethodOptions>& options = {{}}) {{
+{replica_registrations}  }}
+  /// For apply_command and run_query: calls the member function of `operation`. Returns false if there is none.
+  template <class Operation, class State>
+  static bool dispatch_operation([[maybe_unused]] Operation& operation, [[maybe_unused]] State& state) {{
+    return {dispatches}false;
   }}
 }};
 
@@ -76,10 +93,14 @@ class {name}Client {{
 
 constexpr std::string_view kConstantTemplate =
     "  static constexpr ::crpc::Method<{request}, {response}> {constant}{{{id}U, \"{full_name}\"}};\n";
-constexpr std::string_view kOptionTemplate = "    ::crpc::MethodOptions {function}{{}};\n";
+constexpr std::string_view kOptionTemplate = "    MethodOptions {function}{{}};\n";
 constexpr std::string_view kRegistrationTemplate =
     "    {constant}.register_member(server, implementation, &Implementation::{function}, "
     "options.{function});\n";
+constexpr std::string_view kReplicaRegistrationTemplate =
+    "    replica.register_member({constant}, &State::{function}, options.{function});\n";
+constexpr std::string_view kDispatchTemplate =
+    "operation.dispatch_member({constant}, state, &State::{function}) ||\n           ";
 constexpr std::string_view kCallTemplate = R"(
   template <::crpc::detail::NonCoroutineFunction<::crpc::TypedResult<{response}>> Callback>
   ::crpc::CallId {function}(const {request}& request, const ::crpc::CallOptions& options,
@@ -183,6 +204,8 @@ std::string format_service(const ServiceDescriptor& service) {
                      fmt::arg("constants", format_methods(service, kConstantTemplate)),
                      fmt::arg("options", format_methods(service, kOptionTemplate)),
                      fmt::arg("registrations", format_methods(service, kRegistrationTemplate)),
+                     fmt::arg("replica_registrations", format_methods(service, kReplicaRegistrationTemplate)),
+                     fmt::arg("dispatches", format_methods(service, kDispatchTemplate)),
                      fmt::arg("calls", format_methods(service, kCallTemplate)));
 }
 

@@ -24,9 +24,8 @@ struct RecoverRequest {
   std::uint64_t last_index = 0;
 };
 
-/// Any replica answers these two. The second responds with format_prometheus of Replica::get_statistics.
+/// Any replica answers this.
 inline constexpr Method<EmptyMessage, ReplicaStatus> kGetStatus{0xFF30};
-inline constexpr Method<EmptyMessage, std::string> kGetMetrics{0xFF31};
 
 /// These two respond once the change has begun; kGetStatus shows its progress. The first goes to the primary.
 inline constexpr Method<TransferRequest, EmptyMessage> kTransferPrimary{0xFF32};

@@ -46,6 +46,8 @@ struct ReplicaOptions {
 /// on the log thread.
 class Replica {
  public:
+  using MethodOptions = ReplicatedMethodOptions;
+
   /// Finds this replica's shard in the store, and binds the sockets. `state_machine` outlives the replica.
   /// Blocking. Throws Error.
   Replica(StateMachine& state_machine, const ReplicaOptions& options);
@@ -93,6 +95,14 @@ class Replica {
                   Status::kInvalidMessage);
     };
     register_method(method.id, decode_and_prepare, options);
+  }
+  /// For generated stubs: registers a query if the state machine's `Member` is const, and otherwise a
+  /// command.
+  template <class Request, class Response, class Member>
+  void register_member(const Method<Request, Response>& method, Member /*member*/,
+                       const ReplicatedMethodOptions& options) {
+    detail::kIsQueryMember<Member, Request> ? register_query(method, options)
+                                            : register_command(method, options);
   }
 
   /// Starts the threads and returns. The replica then joins its shard. Throws Error.

@@ -2,7 +2,9 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 
 #include "crpc/detail/byte_buffer.h"
@@ -14,11 +16,21 @@ namespace crpc::replication {
 /// The primary's wall-clock time. It never decreases along the log.
 using LogTime = std::chrono::sys_time<Duration>;
 
+class Operation;
+
 namespace detail {
 
 class OperationRunner;
 
 enum class ResultKind : std::uint8_t { kSuccess, kDecline, kAbort, kRejection };
+
+/// Whether `Member` points to a handler of `Request` that is a const member function.
+template <class Member, class Request>
+inline constexpr bool kIsQueryMember = false;
+template <class Function, class State, class Request>
+inline constexpr bool kIsQueryMember<Function State::*, Request> =
+    std::invocable<Function State::*, const State&, Request> ||
+    std::invocable<Function State::*, const State&, Request, Operation&>;
 
 }  // namespace detail
 
@@ -65,6 +77,15 @@ class Operation {
       handler(decode_input<Request>(), *this);
     }
     return true;
+  }
+  /// As dispatch_method, with a member function of `state`. Returns false if only `state` is const.
+  template <class Request, class Response, class State, class Member>
+  bool dispatch_member(const Method<Request, Response>& method, State& state, Member member) {
+    if constexpr (std::is_const_v<State> && !detail::kIsQueryMember<Member, Request>) {
+      return false;
+    } else {
+      return dispatch_method(method, std::bind_front(member, &state));
+    }
   }
 
  private:

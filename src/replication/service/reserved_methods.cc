@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "crpc/replication/administration.h"
+#include "endpoint/event_loop.h"
 #include "replication/service/call_queue.h"
 
 namespace crpc::replication::detail {
@@ -104,9 +105,8 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
 
   register_operator_method(endpoint, kGetStatus, "replication.GetStatus",
                            [this](EmptyMessage, auto& call) { call.respond(log_thread_.refresh_status()); });
-  register_operator_method(endpoint, kGetMetrics, "replication.GetMetrics", [this](EmptyMessage, auto& call) {
-    call.respond(format_prometheus(log_thread_.get_statistics()));
-  });
+  crpc::detail::EventLoop::get_loop(endpoint).set_extra_metrics(
+      [this] { return format_prometheus(log_thread_.get_statistics()); });
   register_operator_method(
       endpoint, kTransferPrimary, "replication.TransferPrimary",
       [this](const TransferRequest& request, auto& call) {
