@@ -38,6 +38,8 @@ class Configuration:
     # Enough for a backup that never takes over. The backups do not busy-poll.
     backup_threads: int = 2
     has_disks: bool = False
+    # The store is etcd, whose TCP packets are dropped with the probability `loss`.
+    uses_etcd: bool = False
     max_client_threads: int = 6
     # The endpoints of a client thread share one socket, if the build's generator supports that.
     shares_sockets: bool = False

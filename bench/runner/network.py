@@ -115,6 +115,16 @@ class Network:
             run_command("nft delete table ip partition")
 
     @contextmanager
+    def drop_tcp_packets(self, probability: float) -> Iterator[None]:
+        """Inside the `with` block, drops TCP packets of every kind at random."""
+        threshold = round(probability * 1e6)
+        self._add_input_rules("tcp_loss", f"ip protocol tcp numgen random mod 1000000 lt {threshold} drop")
+        try:
+            yield
+        finally:
+            run_command("nft delete table ip tcp_loss")
+
+    @contextmanager
     def limit_bottleneck(self, bits_per_second: float) -> Iterator[None]:
         """Gives the existing bottleneck another rate inside the `with` block."""
         assert self._link.bottleneck

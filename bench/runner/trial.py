@@ -14,6 +14,7 @@ from pathlib import Path
 
 from .builds import Build
 from .configuration import Configuration, Flags, FlagValue, Program, format_flags
+from .etcd import run_etcd
 from .metrics import LoadResult, extract_metrics
 from .network import Network, get_server_ip
 from .processes import START_TIMEOUT_SECONDS, BenchmarkError, Process, format_cpus
@@ -97,6 +98,7 @@ class Trial:
             backup = replace(configuration, server_threads=configuration.backup_threads, busy_poll=False)
             self._server_configurations += [backup] * (REPLICA_COUNT - 1)
         self._shard_directory = Path()
+        self._store = ""
         self._neighbor_server_index = 0
         if self._neighbor and configuration.neighbor_has_server:
             self._neighbor_server_index = len(self._server_configurations)
@@ -186,13 +188,19 @@ class Trial:
 
     def _create_shard(self) -> None:
         self._shard_directory = Path(self._processes.enter_context(tempfile.TemporaryDirectory()))
+        self._store = f"file:{self._shard_directory / 'store'}"
+        if self.configuration.uses_etcd:
+            used_cpus = {*self._server_cpus, *self._client_cpus}
+            cpus = [cpu for cpu in self.environment.cpus if cpu not in used_cpus] or self.environment.cpus
+            self._store = self._processes.enter_context(run_etcd(self._shard_directory, cpus))
+            self._processes.enter_context(self.environment.network.drop_tcp_packets(self.configuration.loss))
         flags = format_flags({**self._get_store_flags(), "shard": format_replica_addresses()})
         arguments = [str(self._build.bin_directory / "crpc"), "cluster", "create", *flags]
         with Process(arguments, self._client_cpus) as process:
             process.wait_for_success(START_TIMEOUT_SECONDS)
 
     def _get_store_flags(self) -> Flags:
-        return {"store": f"file:{self._shard_directory / 'store'}", "service": REPLICATED_SERVICE}
+        return {"store": self._store, "service": REPLICATED_SERVICE}
 
     def _read_backup_cpu_seconds(self) -> float:
         return self.servers[REPLICA_COUNT - 1].read_cpu_seconds() if self.configuration.is_replicated else 0

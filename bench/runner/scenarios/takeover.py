@@ -98,12 +98,13 @@ def run_with_fault(benchmark: Benchmark, apply_fault: Incident, configuration: C
     }
 
 
-def measure_takeover(fault: str, benchmark: Benchmark) -> Table:
+def measure_takeover(fault: str, benchmark: Benchmark, uses_etcd: bool = False) -> Table:
     apply_fault, max_gap_us = FAULTS[fault]
     configurations = {
         rate: replace(
             load.with_flags(timeline_ms=TIMELINE_MS),
             backup_threads=load.server_threads,
+            uses_etcd=uses_etcd,
             busy_poll=False,
             clients_busy_poll=True,
             seconds=RUN_SECONDS,
@@ -124,3 +125,4 @@ def measure_takeover(fault: str, benchmark: Benchmark) -> Table:
 
 
 CASES = {fault: partial(measure_takeover, fault) for fault in FAULTS}
+CASES["etcd"] = partial(measure_takeover, "kill", uses_etcd=True)
