@@ -18,6 +18,9 @@ constexpr Duration kCancellationDelay = std::chrono::milliseconds(1);
 constexpr Duration kQueueFullBackoff = std::chrono::milliseconds(10);
 /// Probes per StreamOptions::timeout and per StreamLimits::idle_timeout.
 constexpr int kProbesPerTimeout = 4;
+/// A stream starts a chunk only while its outstanding bytes are below this plus half of those answered per
+/// probe interval. A connection sends chunks by age, so whole windows would make other streams time out.
+constexpr std::size_t kMinOutstandingBytes = std::size_t{1} << 20;
 
 Task<> request_stop_after(Session session, Duration delay, std::stop_source stop_source) {
   const std::stop_token stop_token = stop_source.get_token();
@@ -105,7 +108,7 @@ std::optional<StreamPosition> StreamSender::try_write(ByteView message, const Bu
     return try_write(copy.get_view(), copy);
   }
   // At the limit, the next completion sends the message. Posting comes first, because it may throw.
-  const bool will_advance = outstanding_call_count_ == max_outstanding_calls_ || post_advance();
+  const bool will_advance = !can_start_call() || post_advance();
   const StreamPosition position = window_.add_message(message, storage);
   lock.unlock();
   if (!will_advance) advance_stream();
@@ -131,6 +134,14 @@ void StreamSender::notify_on_confirmation(StreamPosition position, CallCallback 
   callback.invoke({});
 }
 
+bool StreamSender::can_start_call() const {
+  // Outstanding chunks may wait for a refused one, so that ignores the bytes.
+  return outstanding_call_count_ < max_outstanding_calls_ &&
+         (!refused_chunks_.empty() ||
+          outstanding_bytes_ <
+              kMinOutstandingBytes + std::max(answered_bytes_, previous_answered_bytes_) / 2);
+}
+
 bool StreamSender::post_advance() {
   if (is_advance_posted_) return true;
   is_advance_posted_ =
@@ -143,11 +154,12 @@ void StreamSender::advance_stream() {
   std::vector<CallCallback> due_callbacks;
   std::unique_lock lock(mutex_);
   is_advance_posted_ = false;
-  while (outstanding_call_count_ < max_outstanding_calls_) {
+  while (can_start_call()) {
     const bool is_resend = !refused_chunks_.empty();
     std::optional<StreamChunk> chunk = take_due_chunk();
     if (!chunk) break;
     ++outstanding_call_count_;
+    outstanding_bytes_ += chunk->bytes.size();
     calls.push_back(send_chunk(shared_from_this(), std::move(*chunk), is_resend));
   }
   if (phase_ == Phase::kFlushing && !has_pending_chunk()) {
@@ -212,6 +224,8 @@ Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk 
   const CallResult result = co_await std::move(call);
   lock.lock();
   --self->outstanding_call_count_;
+  self->outstanding_bytes_ -= chunk.bytes.size();
+  if (result.is_ok()) self->answered_bytes_ += chunk.bytes.size();
   const bool is_queue_full = result.status == Status::kQueueFull;
   if ((is_queue_full || (may_overtake && result.status == Status::kServerOverloaded)) &&
       result.execution == Execution::kNotExecuted && self->status_ == Status::kOk &&
@@ -303,6 +317,7 @@ Task<> StreamSender::run_watchdog(std::shared_ptr<StreamSender> self, Duration i
   for (bool is_running = true; is_running;) {
     is_running = co_await sleep_for(self->session_, interval, stop_token);
     std::unique_lock lock(self->mutex_);
+    self->previous_answered_bytes_ = std::exchange(self->answered_bytes_, 0);
     const StreamPosition position = self->window_.get_confirmed_position();
     stall_time = awaited_position == position ? stall_time + interval : Duration::zero();
     awaited_position = self->has_pending_chunk() ? std::optional(position) : std::nullopt;

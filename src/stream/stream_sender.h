@@ -67,6 +67,7 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   /// Makes the endpoint's thread call advance_stream. Returns false if the endpoint is gone. The caller then
   /// calls advance_stream itself, whose calls complete at once as closed.
   bool post_advance();
+  bool can_start_call() const;
   bool has_pending_chunk() const { return outstanding_call_count_ > 0 || !refused_chunks_.empty(); }
   /// Returns the chunk that is to be sent now, if any.
   std::optional<StreamChunk> take_due_chunk();
@@ -96,6 +97,10 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   std::string error_message_;
   std::uint32_t error_code_ = 0;
   std::uint32_t outstanding_call_count_ = 0;
+  std::size_t outstanding_bytes_ = 0;
+  /// Of the chunks that succeeded in the watchdog's current interval, and in its previous one.
+  std::size_t answered_bytes_ = 0;
+  std::size_t previous_answered_bytes_ = 0;
   /// By position, the chunks that the session's queue refused, or the server for overload before their
   /// predecessors were confirmed. Each is sent again once they are, so that it needs no space in the reorder
   /// buffer. No later chunk starts meanwhile.

@@ -885,27 +885,39 @@ TEST_F(StreamTest, MisuseFailsWithItsCause) {
   static_assert(!std::is_constructible_v<StreamHandler, bool (*)(StreamMessage&)>);
 }
 
-using KnownIssueSharedLinkTest = StreamTest;
-
-// One message takes 0.33 s on the link, but the last stream waits for the windows of the others.
-TEST_F(KnownIssueSharedLinkTest, StreamsThatShareALinkDoNotTimeOut) {
-  testing::Node& server = simulation.add_service(
-      [](Server& started_server, Client&) {
-        register_stream(started_server, kStream,
-                        [](ServerCall&) { return StreamHandler([](StreamMessage&) {}); });
-        return nullptr;
-      },
-      {.service_name = ServiceName::make_unnamed()});
-  server.set_ingress_rate(100e6);
-  const Buffer message = make_message(1, 4'000'000);
-  std::vector<StreamWriter> writers(4);
-  for (StreamWriter& writer : writers) writer = open_writer(server);
-  for (const StreamWriter& writer : writers) {
-    for (int count = 0; count < 8; ++count) ASSERT_TRUE(writer.try_write(message));
+class SharedLinkTest : public StreamTest {
+ protected:
+  /// Each stream writes a whole window of 4 MB messages at once.
+  int count_broken_streams(std::size_t stream_count, double bits_per_second, bool shares_session) {
+    testing::Node& server = simulation.add_service(
+        [](Server& started_server, Client&) {
+          register_stream(started_server, kStream,
+                          [](ServerCall&) { return StreamHandler([](StreamMessage&) {}); });
+          return nullptr;
+        },
+        {.service_name = ServiceName::make_unnamed()});
+    server.set_ingress_rate(bits_per_second);
+    const Buffer message = make_message(1, 4'000'000);
+    const Session session = client.open_session(server);
+    std::vector<StreamWriter> writers(stream_count);
+    for (StreamWriter& writer : writers)
+      writer = shares_session ? sync_wait(open_stream(session, kStream)) : open_writer(server);
+    for (const StreamWriter& writer : writers) {
+      for (int count = 0; count < 8; ++count) EXPECT_TRUE(writer.try_write(message));
+    }
+    int broken_count = 0;
+    for (const StreamWriter& writer : writers) broken_count += sync_wait(writer.close()).is_ok() ? 0 : 1;
+    return broken_count;
   }
-  int broken_count = 0;
-  for (const StreamWriter& writer : writers) broken_count += sync_wait(writer.close()).is_ok() ? 0 : 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken_count, 0), "broken_count");
+};
+
+// One message takes 0.33 s on the link, and the windows of three streams take 8 s.
+TEST_F(SharedLinkTest, StreamsThatShareALinkDoNotTimeOut) {
+  EXPECT_EQ(count_broken_streams(4, 100e6, false), 0);
+}
+
+TEST_F(SharedLinkTest, StreamsThatShareASessionDoNotTimeOut) {
+  EXPECT_EQ(count_broken_streams(6, 100e6, true), 0);
 }
 
 }  // namespace

@@ -1,0 +1,89 @@
+// Grants limit only the transfers that share an overloaded link.
+
+#include "control/control_fixture.h"
+#include "core/server/call_holder.h"
+
+namespace crpc::testing {
+namespace {
+
+constexpr std::uint32_t kGrantMessageBytes = 800'000;
+
+/// The parameter is true for large requests, and false for large responses.
+class TransferGrants : public ControlTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_inline_server(0s);
+    simulation.set_default_link({.latency = 5ms});
+  }
+  /// With 8 credits a message takes 0.7 s, and with 3 it misses its timeout.
+  std::vector<const CallStream*> start_clients(int client_count, std::uint32_t credit_count) {
+    const CallShape shape{GetParam() ? kGrantMessageBytes : 32, GetParam() ? 32 : kGrantMessageBytes};
+    std::vector<const CallStream*> streams;
+    for (int index = 0; index < client_count; ++index) {
+      CallStream& stream = add_client(shape, {.slot_count = 1, .credit_count = credit_count});
+      stream.start_closed_loop(1);
+      streams.push_back(&stream);
+    }
+    return streams;
+  }
+  static void expect_only_successes(const std::vector<const CallStream*>& streams) {
+    for (const CallStream* stream : streams) {
+      EXPECT_GT(stream->ok_count, 3U);
+      EXPECT_EQ(stream->failure_count, 0U);
+    }
+  }
+};
+
+TEST_P(TransferGrants, LateClientsHoldUpNoClientThatMeetsItsDeadlines) {
+  const auto late_streams = start_clients(20, 3);
+  simulation.run_for(1500ms);
+  const auto streams = start_clients(20, 8);
+  simulation.run_for(4s);
+  ASSERT_GT(late_streams.front()->failure_count, 0U);
+  expect_only_successes(streams);
+}
+
+TEST_P(TransferGrants, PausedClientHoldsUpNoOther) {
+  const auto streams = start_clients(4, 8);
+  start_clients(1, 1000);
+  simulation.run_for(1020ms);
+  last_client->pause();
+  simulation.run_for(3s);
+  expect_only_successes(streams);
+}
+
+TEST_P(TransferGrants, ClientsWithLinksOfTheirOwnRecoverFromAPauseOfTheServer) {
+  const auto streams = start_clients(20, 8);
+  simulation.run_for(1s);
+  server->pause();
+  simulation.run_for(600ms);
+  server->resume();
+  simulation.run_for(1s);
+  ASSERT_GT(count_failures(), 0);
+  workload.measure_interval(6s, 4s);
+  expect_only_successes(streams);
+}
+
+INSTANTIATE_TEST_SUITE_P(, TransferGrants, ::testing::Bool(),
+                         [](const auto& instance) { return instance.param ? "Push" : "Pull"; });
+
+// The link carries 14 of the 50 requests within their timeout, and the measured one has the last deadline.
+TEST(ControlTransfer, IsNotPausedOnAnOverloadedLink) {
+  const auto count_successes = [](MethodId method) {
+    Star star;
+    star.start_server({}, {.ingress_bits_per_second = 100e6, .ingress_queue_bytes = 250'000});
+    star.server->get_endpoint().register_method(detail::kFirstControlMethod,
+                                                [](ServerCall call) { respond_with_requested_size(call); });
+    for (int index = 0; index < 49; ++index) star.add_client({kGrantMessageBytes, 32}).issue_call();
+    star.simulation.run_for(10ms);
+    CallStream& stream = star.add_client({kGrantMessageBytes, 32, {}, method});
+    stream.issue_call();
+    star.simulation.run_for(1s);
+    return stream.ok_count;
+  };
+  ASSERT_EQ(count_successes(kSizedMethod), 0U);
+  EXPECT_EQ(count_successes(detail::kFirstControlMethod), 1U);
+}
+
+}  // namespace
+}  // namespace crpc::testing
