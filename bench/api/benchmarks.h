@@ -15,6 +15,8 @@ inline constexpr std::uint32_t kMtu = 1500;
 /// Of the fan-out benchmark.
 inline constexpr std::size_t kMinRequestBytes = 32;
 
+enum class HandlerKind : std::uint8_t { kInline, kDeferred, kWorker, kReplicated };
+
 struct Settings {
   /// Threads take these CPUs in order, and share them if there are too few.
   std::vector<int> cpus;
@@ -36,6 +38,12 @@ struct Settings {
   std::size_t client_thread_count = 2;
   std::size_t server_thread_count = 2;
 
+  std::size_t burst_server_count = 32;
+  std::size_t burst_call_count = 32;
+  HandlerKind handler_kind = HandlerKind::kInline;
+  /// Added to the client's round trips.
+  crpc::Duration path_delay{};
+
   /// Returns `count` CPUs, starting at `first_index`.
   std::vector<int> select_cpus(std::size_t first_index, std::size_t count) const {
     std::vector<int> selected;
@@ -55,6 +63,8 @@ inline double to_microseconds(crpc::Duration duration) { return 1e6 * to_seconds
 bool run_path_benchmarks(const Settings& settings);
 /// Open-loop calls from application threads through one Client to many servers.
 bool run_fan_out_benchmark(const Settings& settings);
+/// A loop that awaits each burst of calls before it issues the next.
+bool run_burst_loop_benchmark(const Settings& settings);
 /// Open-loop calls through the promotion of a standby.
 bool run_promotion_benchmark(const Settings& settings);
 /// Open-loop calls through a gateway, of whose backends one stops. The results are of the calls to the other.

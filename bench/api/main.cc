@@ -35,6 +35,22 @@ int main(int argc, char** argv) try {
   ledger::add_number_flag(fan_out, "--server-threads", settings.server_thread_count, 1, 256,
                           "Threads that run the servers");
 
+  CLI::App& burst_loop = *app.add_subcommand("burst-loop", "A loop that awaits all calls of each burst");
+  ledger::add_number_flag(burst_loop, "--servers", settings.burst_server_count, 1, 4096, "Servers or shards");
+  ledger::add_number_flag(burst_loop, "--calls", settings.burst_call_count, 1, 65536, "Calls of a burst");
+  ledger::add_number_flag(burst_loop, "--request-bytes", settings.max_request_bytes, 1, 65536,
+                          "Size of each request and response");
+  ledger::add_enum_flag(burst_loop, "--handler", settings.handler_kind,
+                        {{"inline", api_bench::HandlerKind::kInline},
+                         {"deferred", api_bench::HandlerKind::kDeferred},
+                         {"worker", api_bench::HandlerKind::kWorker},
+                         {"replicated", api_bench::HandlerKind::kReplicated}},
+                        "How the servers answer; deferred handlers take 100 us");
+  ledger::add_duration_flag<std::micro>(burst_loop, "--delay-us", settings.path_delay, 0, 1e5,
+                                        "Added to the client's round trips");
+  ledger::add_number_flag(burst_loop, "--loss", settings.loss, 0, 0.5,
+                          "Share of lost datagrams in each direction");
+
   CLI::App& promotion =
       *app.add_subcommand("promotion", "Open-loop calls through the promotion of a standby");
   ledger::add_number_flag(promotion, "--sessions", settings.sessions_per_server, 1, 4096,
@@ -50,6 +66,7 @@ int main(int argc, char** argv) try {
                           "Calls per second in total");
   CLI11_PARSE(app, argc, argv);
 
+  if (burst_loop) return api_bench::run_burst_loop_benchmark(settings) ? 0 : 1;
   if (dead_backend) return api_bench::run_dead_backend_benchmark(settings) ? 0 : 1;
   if (promotion) return api_bench::run_promotion_benchmark(settings) ? 0 : 1;
   return (fan_out ? api_bench::run_fan_out_benchmark(settings) : api_bench::run_path_benchmarks(settings))

@@ -5,19 +5,38 @@ from dataclasses import replace
 from functools import partial
 
 from ..benchmark import Benchmark, Sweep
-from ..configuration import Configuration
+from ..configuration import Configuration, format_flags
 from ..metrics import LoadResult
+from ..network import Bottleneck
+from ..processes import format_cpus
 from ..report import COLUMNS, Metrics, Table, compute_ratio
 from ..shapes import DENSE, FLEET, ONE_CALL, SHALLOW, SPARSE, STANDARD_LOSS, saturate_load
-from ..trial import Trial
+from ..trial import Trial, run_program
 
 SHAPES = {"1x1": ONE_CALL, "4x32": SHALLOW, "dense": DENSE, "sparse": SPARSE, "fleet": saturate_load(FLEET)}
 LOSS_RATES = (0, 0.001, STANDARD_LOSS, 0.05, 0.1, 0.2)
 METRICS = ("calls_per_second", "p50_us", "p99_us", "failure_fraction")
+RATE_COLUMNS = ("lossy_rate_fraction", "loss_free_calls_per_second", "calls_per_second")
 LOSS_PERIOD_US = 250_000
 # The start of each period is left out, because the congestion state is still that of the previous one.
 SETTLING_US = 50_000
 TIMELINE_MS = 10
+REPLICATED_SHARD = replace(DENSE, is_replicated=True, server_threads=3)
+SLOW_LINK = Bottleneck("to_clients", 250e6)
+SIXTEEN_SHARDS = Configuration({"handler": "replicated", "servers": 16, "calls": 16})
+BURST_LOOPS = {
+    "32 servers": Configuration({}),
+    "32 servers, 200 us": Configuration({"delay_us": 200}),
+    "32 servers, 500 us": Configuration({"delay_us": 500}),
+    "32 servers, 2 ms": Configuration({"delay_us": 2000}),
+    "32 servers, 200 us, 250 Mbit/s": Configuration({"delay_us": 200}, bottleneck=SLOW_LINK),
+    "32 deferred, 200 us": Configuration({"handler": "deferred", "delay_us": 200}),
+    "32 deferred, 2 ms": Configuration({"handler": "deferred", "delay_us": 2000}),
+    "32 worker pools, 500 us": Configuration({"handler": "worker", "delay_us": 500}),
+    "16 shards": SIXTEEN_SHARDS,
+    "16 shards, 500 us": SIXTEEN_SHARDS.with_flags(delay_us=500),
+    "1 server, 200 us": Configuration({"servers": 1, "delay_us": 200}),
+}
 
 
 def split_rates(result: LoadResult) -> tuple[float, float]:
@@ -41,6 +60,10 @@ def compare_rates(benchmark: Benchmark, lossy: Configuration) -> Metrics:
     else:
         loss_free_rate = benchmark.run_trial(replace(lossy, loss=0))["calls_per_second"]
         metrics = benchmark.run_trial(lossy)
+    return add_rate_fraction(metrics, loss_free_rate)
+
+
+def add_rate_fraction(metrics: Metrics, loss_free_rate: float) -> Metrics:
     return {
         **metrics,
         "loss_free_calls_per_second": loss_free_rate,
@@ -62,11 +85,49 @@ def measure_promise(uses_wire_packets: bool, benchmark: Benchmark) -> Table:
     mechanism = "in nftables, offload off" if uses_wire_packets else "switched on and off within a run"
     table = Table(
         f"saturated rate at 1% loss, {mechanism}",
-        ["lossy_rate_fraction", "loss_free_calls_per_second", "calls_per_second", "failure_fraction"],
+        [*RATE_COLUMNS, "failure_fraction"],
         benchmark.measure_rows(configurations, partial(compare_rates, benchmark)),
     )
     for shape in SHAPES:
         check_promise(table, f"{shape}: crpc")
+    return table
+
+
+def measure_replicated_shard(benchmark: Benchmark) -> Table:
+    configurations = {"crpc": replace(REPLICATED_SHARD, loss=STANDARD_LOSS)}
+    table = Table(
+        "saturated rate of a shard at 1% loss, switched on and off within a run",
+        [*RATE_COLUMNS, "failure_fraction"],
+        benchmark.measure_rows(configurations, partial(compare_rates, benchmark)),
+    )
+    check_promise(table, "crpc")
+    return table
+
+
+def compare_burst_rates(drops_batches: bool, benchmark: Benchmark, configuration: Configuration) -> Metrics:
+    """Takes two trials, because a client would go on sending copies during a short loss-free period."""
+    environment = benchmark.environment
+
+    def run_burst_loop(loss: float) -> Metrics:
+        link = replace(configuration.get_link(), loss=loss if drops_batches else 0)
+        environment.network.configure_link(link)
+        flags = configuration.with_flags(loss=loss - link.loss, cpus=format_cpus(environment.cpus)).load_flags
+        return run_program(environment, configuration, ["crpc-bench-api", "burst-loop", *format_flags(flags)])
+
+    loss_free_rate = run_burst_loop(0)["calls_per_second"]
+    metrics = run_burst_loop(STANDARD_LOSS)
+    return add_rate_fraction({**metrics, "error_count": metrics["errors"]}, loss_free_rate)
+
+
+def measure_burst_loops(drops_batches: bool, benchmark: Benchmark) -> Table:
+    unit = "whole GSO batches, in nftables" if drops_batches else "datagrams"
+    table = Table(
+        f"a loop that awaits each burst of calls of 512 B, at 1% loss of {unit}",
+        [*RATE_COLUMNS, "retransmit_fraction", "error_count"],
+        benchmark.measure_rows(BURST_LOOPS, partial(compare_burst_rates, drops_batches, benchmark)),
+    )
+    for label in BURST_LOOPS:
+        check_promise(table, label)
     return table
 
 
@@ -81,5 +142,8 @@ def measure_sweep(shape: str, benchmark: Benchmark) -> Table:
 CASES = {
     "switched": partial(measure_promise, False),
     "nftables": partial(measure_promise, True),
+    "replicated": measure_replicated_shard,
+    "fan-out": partial(measure_burst_loops, False),
+    "fan-out-batches": partial(measure_burst_loops, True),
     **{f"sweep-{shape}": partial(measure_sweep, shape) for shape in SHAPES},
 }
