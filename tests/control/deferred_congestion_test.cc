@@ -52,17 +52,14 @@ TEST_F(DeferredCongestion, WithheldCallsSucceedAgainAfterASpike) {
   EXPECT_LT(count_failures(), 30);
 }
 
-// About one seed in nine exceeds the limit, so the loop stops at the first such seed.
-TEST(KnownIssue, WithheldCallsSucceedAfterASpikeWithEverySeed) {
-  constexpr double kFailureLimit = 30;
-  double failure_count = 0;
-  for (std::uint64_t seed = 1; seed <= 50 && failure_count < kFailureLimit; ++seed) {
+// A CANCEL for each late call would make the server repeat its response, which keeps the queue full.
+TEST(WithheldSpike, WithheldCallsSucceedAfterASpikeWithEverySeed) {
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
     Star star(/*isolated_endpoints=*/true, seed);
     run_spike(star, /*withholds_responses=*/true);
-    ASSERT_GT(star.measure_goodput(200ms, 1s), 2700) << "seed " << seed;
-    failure_count = star.count_failures();
+    EXPECT_GT(star.measure_goodput(200ms, 1s), 2700) << "seed " << seed;
+    EXPECT_LT(star.count_failures(), 30) << "seed " << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(failure_count, kFailureLimit), "failure_count");
 }
 
 TEST_F(DeferredCongestion, WithheldResponsesToManyClientsDoNotOverflowAShallowQueue) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <memory>
 
 #include "control/control_fixture.h"
@@ -93,14 +91,31 @@ TEST_F(DeferredOverload, ManyClientsAtThreeTimesCapacity) {
   EXPECT_LT(compute_unknown_ratio(), 0.01);
 }
 
-using KnownIssueDeferredOverload = DeferredOverload;
-
 // The application's queue grows by seven timeouts per timeout until the first refusal.
-TEST_F(KnownIssueDeferredOverload, GoodputRecoversWithinThreeTimeoutsAtEightTimesCapacity) {
+TEST_F(DeferredOverload, GoodputRecoversWithinThreeTimeoutsAtEightTimesCapacity) {
   add_open_loop_clients(100, 8000, {.options = {.timeout = 100ms}});
   const double early_goodput = measure_goodput(300ms, 500ms);
   ASSERT_GT(measure_goodput(1200ms, 500ms), 900);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(early_goodput, 500), "early_goodput");
+  EXPECT_GT(early_goodput, 500);
+}
+
+TEST_F(DeferredOverload, LoadStepOfSlowConcurrentCallsIsNotLimited) {
+  service_time = 0s;
+  latency = 70ms;
+  add_open_loop_clients(50, 1000, {.options = {.timeout = 100ms}});
+  simulation.run_for(500ms);
+  add_open_loop_clients(50, 7000, {.options = {.timeout = 100ms}});
+  simulation.run_for(500ms);
+  EXPECT_EQ(get_server_statistics().calls_refused, 0U);
+}
+
+TEST_F(DeferredOverload, LatencyStepWithinTheTimeoutIsNotLimited) {
+  service_time = 0s;
+  add_open_loop_clients(50, 3000, {.options = {.timeout = 100ms}});
+  simulation.run_for(500ms);
+  latency = 70ms;
+  simulation.run_for(500ms);
+  EXPECT_EQ(get_server_statistics().calls_refused, 0U);
 }
 
 TEST_F(DeferredOverload, ClientWhoseSlotsLimitItsRate) {

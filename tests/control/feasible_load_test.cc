@@ -1,7 +1,5 @@
 // A server refuses nothing that it could do in time, whatever came before and whatever other clients do.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/control_fixture.h"
 #include "crpc/sleep.h"
 #include "crpc/task.h"
@@ -104,16 +102,12 @@ TEST_F(FeasibleLoad, SharedQueueLimitsTheCallsOfEachTimeout) {
   }
 }
 
-// About one seed in five shows this.
-TEST(KnownIssue, LateCallsWithTheSameTimeoutRefuseNoCallOfAnotherClient) {
-  std::uint64_t ok_count = 2000;
-  for (std::uint64_t seed = 1; seed <= 30 && ok_count == 2000; ++seed) {
+TEST(LateClient, LateCallsWithTheSameTimeoutRefuseNoCallOfAnotherClient) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
     Star star(/*isolated_endpoints=*/true, seed);
-    ok_count = count_successes_beside_late_client(star, 1s, 1s);
-    ASSERT_EQ(star.workload.streams.back().unknown_count, 0U);
+    EXPECT_EQ(count_successes_beside_late_client(star, 1s, 1s), 2000U) << "seed " << seed;
+    EXPECT_EQ(star.workload.streams.back().unknown_count, 0U) << "seed " << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ok_count, 2000U) << "slow calls count as a queue",
-                          "slow calls count as a queue");
 }
 
 // A burst needs about 700 ms of the server's link, and exceeds the slots of its session.

@@ -120,6 +120,13 @@ void CallExchange::query_call(DetachedCall& call) {
   queries_.push_back(call.sequence);
 }
 
+// The answer may only be late, and a CANCEL would add a copy of it to the queue that delays it.
+void CallExchange::delay_query(std::uint64_t sequence) {
+  if (items_.empty() || queries_.empty() || queries_.back() != sequence) return;
+  queries_.pop_back();
+  items_.push_back({items_.back().packet_number, sequence, {}, SentItem::Kind::kDelayedQuery});
+}
+
 void CallExchange::start_push(DetachedCall& call) {
   set_state(call, CallState::kPushing);
   transfers_.start_push(call);
@@ -153,6 +160,7 @@ void CallExchange::abandon_call(std::uint64_t sequence, const CallError& error, 
     queues_.fail_call(remove_unsent_call(calls_.window[sequence]), error);
   } else {
     abandon_call(detach_call(sequence, false), error, now);
+    if (error.status == Status::kTimeout) delay_query(sequence);
   }
 }
 
@@ -521,6 +529,7 @@ std::size_t CallExchange::count_missing(const SentItem& item, bool is_acked) {
       count += calls_.window[sequence].state == CallState::kRequested ? 1 : 0;
     return count;
   }
+  if (item.kind == Kind::kDelayedQuery) return 0;
   if (item.kind == Kind::kRelease || item.kind == Kind::kPoll)
     return is_acked ? 0 : std::max<std::size_t>(item.range.size(), 1);
 
@@ -553,6 +562,8 @@ void CallExchange::settle_item(const SentItem& item, std::size_t missing_count, 
     case SentItem::Kind::kRelease:
       if (is_lost) releases_.record_loss(item, now);
       return;
+    case SentItem::Kind::kDelayedQuery:
+      return queries_.push_back(item.sequence);
     case SentItem::Kind::kPoll:
       return settle_poll(is_lost, now);
     case SentItem::Kind::kQuery:

@@ -262,6 +262,8 @@ class CallExchange {
   /// Passes the call `sequence` to the resolver if `answer` is a refusal after which that repeats it.
   void offer_refused_call(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now);
   void query_call(DetachedCall& call);
+  /// Holds the latest query, which is for `sequence`, until the packets in flight are acknowledged or lost.
+  void delay_query(std::uint64_t sequence);
   void start_push(DetachedCall& call);
 
   void handle_frame(const AnswersFrame& frame, TimePoint now);

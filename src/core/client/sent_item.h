@@ -8,7 +8,17 @@ namespace crpc::detail {
 
 /// Frames whose effect the client must see, or else repeat.
 struct SentItem {
-  enum class Kind : std::uint8_t { kRequests, kRelease, kPoll, kQuery, kPush, kPull, kAllowance };
+  /// A kDelayedQuery is in no packet. Its query leaves once the packet is settled.
+  enum class Kind : std::uint8_t {
+    kRequests,
+    kRelease,
+    kPoll,
+    kQuery,
+    kDelayedQuery,
+    kPush,
+    kPull,
+    kAllowance
+  };
 
   std::uint64_t packet_number;
   /// Unused by the first three kinds.

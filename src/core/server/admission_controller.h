@@ -102,7 +102,8 @@ class AdmissionController {
         return RefusalReason::kOverloaded;
       if (is_call_late(method, time_remaining)) return RefusalReason::kDeadlineExpired;
     }
-    if (!method.admit_deferred_call(time_remaining, now_)) return RefusalReason::kHandlerBacklog;
+    if (!method.admit_deferred_call(connection.id, time_remaining, now_))
+      return RefusalReason::kHandlerBacklog;
     return RefusalReason::kNone;
   }
   /// For a call whose request or expected response is large.

@@ -49,10 +49,8 @@ void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
 inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Status status, TimePoint now) {
   RegisteredMethod& target = methods_.get_entry(call.method);
   --target.deferred_call_count;
-  if (status == Status::kOk) {
-    const TimePoint arrival_time = call.lifetime.arrival_time;
-    target.record_deferred_success(now - arrival_time, call.deadline - arrival_time, now);
-  }
+  if (status == Status::kOk)
+    target.record_deferred_success({call.connection_id, call.lifetime.arrival_time, call.deadline}, now);
   const Reply* reply = call.get_reply();
   if (call.sample_time != TimePoint{} && reply != nullptr && reply->execution == Execution::kExecuted)
     target.decay_response_estimate(call.sample_time);
@@ -117,7 +115,8 @@ bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallPa
   return call_.continue_after_deferral() && !is_at_deferral_limit(get_method(parameters)) &&
          (target.estimate_response_bytes() == 0 ||
           admission_.has_response_memory(get_connection(), target)) &&
-         target.admit_deferred_call(parameters.get_remaining_time(), admission_.get_time());
+         target.admit_deferred_call(get_connection().id, parameters.get_remaining_time(),
+                                    admission_.get_time());
 }
 
 inline std::span<SequenceState> CallDispatcher::cover_sequence(std::uint64_t sequence) {

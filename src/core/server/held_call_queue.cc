@@ -131,7 +131,7 @@ bool HeldCallQueue::select_connection(std::uint64_t connection_id) {
   call_.set_held_call(call.method, {arrival_time, call.deadline, call.is_response_discardable});
   if (call_.run_handler(handler, sequence, {})) [[likely]] {
     target.statistics->count_calls(Status::kOk);
-    target.record_deferred_success(answer_time_ - arrival_time, call_.deadline - arrival_time, answer_time_);
+    target.record_deferred_success({connection.id, arrival_time, call_.deadline}, answer_time_);
   } else if (SideEntry* entry = connection.side_table.find_entry(sequence)) {
     entry->was_held = true;
   }

@@ -30,12 +30,11 @@ struct RegisteredMethod {
   std::size_t estimate_response_bytes() const {
     return std::max(reserved_response_bytes, response_estimate->get_bytes());
   }
-  /// A deferred call that arrived with `timeout` remaining has succeeded after `latency`.
-  void record_deferred_success(Duration latency, Duration timeout, TimePoint now) {
-    deferral_limiter.record_success(deferred_call_count, latency, timeout, now);
+  void record_deferred_success(const BacklogLimiter::Success& success, TimePoint now) {
+    deferral_limiter.record_success(success, deferred_call_count, now);
   }
-  bool admit_deferred_call(Duration time_remaining, TimePoint now) {
-    return deferral_limiter.admit_call(deferred_call_count, time_remaining, now);
+  bool admit_deferred_call(std::uint64_t connection_id, Duration time_remaining, TimePoint now) {
+    return deferral_limiter.admit_call(connection_id, deferred_call_count, time_remaining, now);
   }
 
   /// Both belong to the running thread; see MethodSet.
