@@ -108,7 +108,7 @@ class CoreContext {
   ThreadContext* thread = nullptr;
   /// Server: counts the connections of each key.
   StatisticsTable<KeyStatistics>* key_statistics = &statistics.keys;
-  /// Maintained by SilentPeerEntry.
+  /// Maintained by ProbeBackoff.
   int silent_peer_count = 0;
   ResponseMemory response_memory{
       {options.limits.max_response_memory_bytes, statistics.response_memory_bytes}};

@@ -48,6 +48,10 @@ bool decode_parameter(ParameterType type, ByteView value, HandshakeParameters& p
       if (value.size() != sizeof(std::uint64_t)) return false;
       parameters.retry_token = *read_layout<WireInteger<8>>(value);
       return true;
+    case ParameterType::kRetryDelay:
+      if (value.size() != sizeof(std::uint32_t)) return false;
+      parameters.retry_delay_us = *read_layout<WireInteger<4>>(value);
+      return true;
     default:
       return true;
   }
@@ -67,6 +71,9 @@ ControlMessage encode_handshake_message(ByteView body, const HandshakeParameters
   if (parameters.retry_token)
     append_parameter(message, ParameterType::kRetryToken,
                      std::as_bytes(std::span(&*parameters.retry_token, 1)));
+  if (parameters.retry_delay_us)
+    append_parameter(message, ParameterType::kRetryDelay,
+                     std::as_bytes(std::span(&*parameters.retry_delay_us, 1)));
   if (static_cast<DatagramType>(body.front()) == DatagramType::kHello) {
     const std::size_t name_bytes =
         parameters.retry_token ? kMaxServiceNameBytes : parameters.service_name.size();
@@ -85,7 +92,7 @@ std::optional<HandshakeParameters> decode_handshake_parameters(ByteView bytes) {
     if (seen_types[type_index] ||
         !decode_parameter(header->type, bytes.subspan(sizeof(*header), header->value_bytes), parameters))
       return std::nullopt;
-    seen_types[type_index] = header->type <= ParameterType::kRetryToken;
+    seen_types[type_index] = header->type <= ParameterType::kRetryDelay;
     bytes = bytes.subspan(sizeof(*header) + header->value_bytes);
   }
   return parameters;

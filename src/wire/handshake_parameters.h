@@ -16,6 +16,7 @@ enum class ParameterType : std::uint8_t {
   kKeyIds = 2,
   kServiceName = 3,
   kRetryToken = 4,
+  kRetryDelay = 5,
 };
 
 /// A Noise message without payload: an ephemeral public key and a tag.
@@ -30,6 +31,8 @@ struct HandshakeParameters {
   std::string_view service_name{};
   /// Of a HELLO: the value of a NOTICE with kRetry.
   std::optional<std::uint64_t> retry_token{};
+  /// Of a NOTICE with kBusy: when the server expects to have time for the key exchange.
+  std::optional<std::uint32_t> retry_delay_us{};
 
   bool operator==(const HandshakeParameters&) const = default;
 };

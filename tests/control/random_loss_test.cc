@@ -224,10 +224,8 @@ TEST_F(SaturatedServerUnderLoss, ManyClientsSendFewProbes) {
   EXPECT_LT(record_value("probe_fraction", probe_count / workload.sum_counts(&CallStream::ok_count)), 0.02);
 }
 
-using KnownIssueSaturatedServerUnderLoss = SaturatedServerUnderLoss;
-
 // Closed loops set wait_for_ready, so each client also makes one call per second without it.
-TEST_F(KnownIssueSaturatedServerUnderLoss, HealthyServerIsNotDeclaredDown) {
+TEST_F(SaturatedServerUnderLoss, HealthyServerIsNotDeclaredDown) {
   start_saturating_clients();
   int unavailable_count = 0;
   for (Node* client : clients) {
@@ -238,7 +236,7 @@ TEST_F(KnownIssueSaturatedServerUnderLoss, HealthyServerIsNotDeclaredDown) {
     stream.start_open_loop(*client, 1, workload.random);
   }
   ASSERT_GT(measure_goodput(3s, 4s), 40'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unavailable_count, 0), "unavailable_count");
+  EXPECT_EQ(unavailable_count, 0);
 }
 
 /// Returns the most request datagrams that one burst of 32 calls of 1,000 bytes has in flight at 1% loss.
@@ -350,11 +348,8 @@ TEST(HeavyLoss, AckAfterALostReplyIsNoQueueInTheServer) {
     EXPECT_EQ(count_failures_after_heavy_loss(25us, seed), 0) << seed;
 }
 
-// Under 1% of the seeds show this, and fail TransfersBesideManySparseClientsRecoverAtOnce.
-TEST(KnownIssue, NoTransferFailsShortlyAfterHeavyLoss) {
-  const int failure_count = count_failures_after_heavy_loss(25us, /*seed=*/31);
-  ASSERT_LT(failure_count, 30);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+TEST(HeavyLoss, NoTransferFailsShortlyAfterHeavyLoss) {
+  EXPECT_EQ(count_failures_after_heavy_loss(25us, /*seed=*/31), 0);
 }
 
 }  // namespace

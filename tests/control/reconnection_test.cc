@@ -34,7 +34,7 @@ double measure_reconnection_ms(Duration pause_duration) {
   return max_delay / 1.0ms;
 }
 
-// The pause looks like delay in the server, for which AnswerDelay spaces the HELLOs.
+// The pause must not pass for a queue in the server, which would space the HELLOs.
 TEST(Reconnection, PauseOfTheClientDelaysNoLaterHandshake) {
   ASSERT_LT(measure_reconnection_ms(1ms), 100);
   EXPECT_LT(measure_reconnection_ms(1200ms), 100);

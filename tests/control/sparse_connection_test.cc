@@ -1,7 +1,5 @@
 // Connections that rarely make a call, to a server with many clients.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/control_fixture.h"
 
 namespace crpc::testing {
@@ -31,28 +29,25 @@ double count_failures_after_pause(Star& star, Duration pause_duration) {
   return star.count_failures();
 }
 
-TEST(KnownIssue, ManySparseConnectionsRecoverFromAPause) {
+TEST(SparseConnections, ManySparseConnectionsRecoverFromAPause) {
   Star star(true, 1);
   ASSERT_NO_FATAL_FAILURE(start_sparse_clients(star, 1000));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failures_after_pause(star, 200ms), 0)
-                              << "probes keep the queue full",
-                          "probes keep the queue full");
+  EXPECT_EQ(count_failures_after_pause(star, 200ms), 0);
 }
 
-TEST(KnownIssue, RandomLossFailsNoCallOfSparseConnections) {
+TEST(SparseConnections, RandomLossFailsNoCallOfSparseConnections) {
   Star star(true, 1);
   star.simulation.set_default_link({.faults = kStandardLoss});
   ASSERT_NO_FATAL_FAILURE(start_sparse_clients(star, 1000));
   star.workload.measure_interval(0s, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0), "count_failures");
+  EXPECT_EQ(star.count_failures(), 0);
 }
 
 // The socket holds more than a timeout of work, so each new call adds all of its probes to the backlog.
-TEST(KnownIssue, ManySparseConnectionsRecoverFromALongPause) {
+TEST(SparseConnections, ManySparseConnectionsRecoverFromALongPause) {
   Star star(true, 1);
   ASSERT_NO_FATAL_FAILURE(start_sparse_clients(star, 3000));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failures_after_pause(star, 1s), 0) << "probes keep the queue full",
-                          "probes keep the queue full");
+  EXPECT_EQ(count_failures_after_pause(star, 1s), 0);
 }
 
 /// Each of 64 clients makes one call per `call_interval`. Returns the failures from 2 to 4 s after a handler
@@ -116,13 +111,12 @@ double measure_failover_ms(Duration idle_duration, Duration busy_duration) {
   return Star::record_value("failover_ms", (star.simulation.get_time() - crash_time) / 1.0ms);
 }
 
-// A route search advances by one step per probe, and the probes are up to 250 ms apart.
+// A route search advances by one step per probe, and a sparse connection skips most probes.
 TEST(SparseConnections, SparseConnectionFailsOverInTime) {
   ASSERT_LT(measure_failover_ms(20ms, 0s), 600);
   EXPECT_LT(measure_failover_ms(1s, 0s), 600);
 }
 
-// While packets stay in flight, no new exchange starts, so the idle period remains the exchange interval.
 TEST(SparseConnections, BusyConnectionFailsOverInTimeAfterAnIdlePeriod) {
   ASSERT_LT(measure_failover_ms(20ms, 500ms), 600);
   EXPECT_LT(measure_failover_ms(1s, 500ms), 600);

@@ -276,11 +276,11 @@ TEST(ProbeTest, FirstProbeOnALossyPathCopiesCallsThatWaitedForALongBatchDelay) {
     FlowPair flows(link, 1);
     LossRecovery recovery(20us, flows, statistics);
     recovery.record_reply(2, 0, TimePoint{});
-    EXPECT_TRUE(recovery.record_probe(TimePoint(1s)));
+    EXPECT_TRUE(recovery.record_probe());
     recovery.record_packet(detail::TrafficClass::kSmall, 0, TimePoint(1s));
     recovery.handle_ack({.largest_acked = 1, .ack_mask = 1, .batch_delay_us = batch_delay_us}, TimePoint(1s),
                         TimePoint(1s));
-    EXPECT_EQ(recovery.record_probe(TimePoint(2s)), batch_delay_us > 0);
+    EXPECT_EQ(recovery.record_probe(), batch_delay_us > 0);
   }
 }
 

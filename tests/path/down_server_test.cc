@@ -1,7 +1,5 @@
 // A server is down after failure_timeout without an answer, and up with its next one.
 
-#include <gtest/gtest-spi.h>
-
 #include "crpc/retry.h"
 #include "path/naming_fixture.h"
 
@@ -58,17 +56,15 @@ TEST_F(DownServerTest, OnlyUntransmittedCallsThatDoNotWaitFail) {
   EXPECT_EQ(execution_count, 3U);
 }
 
-using KnownIssueDownServerTest = DownServerTest;
-
 // Until then, a gateway's calls to this server fill the slots of the gateway's own callers.
-TEST_F(KnownIssueDownServerTest, CallsFailPromptlyAfterTheFailureTimeout) {
+TEST_F(DownServerTest, CallsFailPromptlyAfterTheFailureTimeout) {
   connect_session();
   first.pause();
   const TimePoint pause_time = simulation.get_time();
   submit_call(kEcho, "transmitted", {.timeout = 10s});
   EXPECT_THAT(wait_for_completion(submit_call(kEcho, "a", {.timeout = 10s})), match_down_server());
   const auto detection_ms = (simulation.get_time() - pause_time) / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(detection_ms, 300), "detection_ms");
+  EXPECT_LE(detection_ms, 300);
 }
 
 TEST_F(DownServerTest, CallsWithFreeSlotsFailToo) {

@@ -156,16 +156,13 @@ TEST_F(RoutingTest, ConnectionLeavesTheChangedSourceOfItsHello) {
   }
 }
 
-TEST_F(RoutingTest, ConnectionWithoutAnAckIsReplacedAfterTwoSeconds) {
+TEST_F(RoutingTest, ConnectionWithoutAnAckIsReplaced) {
   start_nodes();
   drop_filter = [this](const RecordedDatagram& datagram) {
-    // An answer to a route probe would end the connection sooner.
-    return datagram.source == server->get_address() && get_client_statistics().handshakes_completed == 1 &&
-           datagram.get_type() != DatagramType::kWelcome;
+    return datagram.get_type() == DatagramType::kServerData &&
+           get_client_statistics().handshakes_completed == 1;
   };
-  const TimePoint start_time = simulation.get_time();
-  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 60s, .wait_for_ready = true}), HasResponse("a"));
-  EXPECT_NEAR((simulation.get_time() - start_time) / 1.0s, 2.05, 0.05);
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 1s}), HasResponse("a"));
 }
 
 TEST_F(RoutingTest, ReplayFromAnotherSourceDrawsNoChallenge) {

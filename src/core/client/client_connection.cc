@@ -85,23 +85,19 @@ void ClientConnection::set_state(State state) {
 
 void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   const Duration silence_duration = handshake_.get_silence_duration();
-  if (peer_.queued_count == 0) {
-    const bool is_searching =
-        (peer_.health.is_down() && peer_.health.has_recent_refusal(now)) ||
-        (handshake_.has_unanswered_hello() && silence_duration < ServerHealth::kProbingDuration);
-    if (!is_searching) peer_.health.mark_up();
-    set_state(is_searching ? State::kSearching : State::kClosed);
-  } else if (state_ == State::kSearching) {
-    // A new call starts another handshake, so that it does not wait for the backoff of this one.
-    set_state(State::kClosed);
+  if (peer_.queued_count > 0) peer_.health.record_demand(now);
+  if (!peer_.health.has_recent_demand(now)) {
+    peer_.health.mark_up();
+    return set_state(State::kClosed);
   }
-  if (state_ == State::kClosed || receive_horizon < handshake_.get_hello_time()) return;
+  if (receive_horizon < handshake_.get_hello_time()) return;
   if (!route_.is_current()) return set_state(State::kClosed);
   if (!handshake_.has_unanswered_hello()) {
     peer_.routes.refresh_name(now);
   } else {
-    if (!handshake_.has_recent_answer() && context_.source_ports.can_receive_answers(get_route()))
-      detect_down_server(silence_duration, now);
+    if (!handshake_.has_recent_answer() && context_.source_ports.can_receive_answers(get_route()) &&
+        silence_duration >= context_.options.tuning.failure_timeout)
+      detect_down_server(now);
     // A closed port is normal during a restart, so it hastens the search only if there is another address.
     const bool is_definite =
         handshake_.has_refusal() || (context_.path_errors.find_cause(get_route().address, now) &&
@@ -111,10 +107,8 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
 
   const bool is_inspection = !peer_.ready_sessions.empty() && peer_.large_ready_sessions.empty() &&
                              is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);
-  liveness_.record_hello();
   handshake_.send_hello(is_inspection ? HelloPurpose::kInspect : HelloPurpose::kConnect,
-                        peer_.verifier.get_service_name(),
-                        liveness_.compute_min_backoff(silence_duration, now), now);
+                        peer_.verifier.get_service_name(), liveness_.record_hello(silence_duration), now);
 }
 
 // It repeats no HELLO, because the next report of saturation causes another attempt.
@@ -145,7 +139,6 @@ void ClientConnection::handle_welcome(const ReceivedWelcome& received) {
                 handshake_.estimate_rtt(arrival_time));
   link_->recovery.record_handshake_rtt(arrival_time - handshake_.get_exchange_start_time(), arrival_time);
   route_.attach_link(*link_, received.source);
-  peer_.answer_delay.record_answer(arrival_time - handshake_.get_first_hello_time(), arrival_time);
   change_server(peer_, link_->incarnation);
   apply_server_limits(peer_);
   set_state(handshake_.get_purpose() == HelloPurpose::kInspect ? State::kInspecting : State::kEstablished);
@@ -160,7 +153,8 @@ void ClientConnection::handle_key_change(TimePoint idle_offer_time, TimePoint no
   link_->keys.handle_key_change(liveness_.has_recent_ack(now) ? idle_offer_time : TimePoint::max());
 }
 
-void ClientConnection::handle_notice(const Notice& notice, const Address& source, TimePoint now) {
+void ClientConnection::handle_notice(const Notice& notice, Duration retry_delay, const Address& source,
+                                     TimePoint now) {
   if (!handshake_.verify_answer(notice, source)) {
     ++context_.statistics.datagrams_stale;
     return;
@@ -169,8 +163,9 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
   if (is_awaiting_answer()) {
     // These reasons ask for another HELLO, which meets the same queue.
     if (notice.reason >= NoticeReason::kUseOtherKey && handshake_.has_unanswered_hello())
-      peer_.answer_delay.record_answer(now - handshake_.get_first_hello_time(), now);
-    const std::optional<CallError> error = handshake_.handle_notice(notice, now);
+      retry_delay =
+          std::max(retry_delay, liveness_.record_handshake_delay(now - handshake_.get_first_hello_time()));
+    const std::optional<CallError> error = handshake_.handle_notice(notice, retry_delay, now);
     peer_.key_id = handshake_.get_key_id();
     if (!error) return;
     // Behind a load balancer or a name, another server may be ready for the calls.
@@ -203,7 +198,7 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
   if (route_.is_current()) peer_.health.mark_up();
   if (is_same_incarnation && peer_.connection == this && !liveness_.has_ack())
     peer_.eviction_count = handshake_.get_min_backoff_exponent() + 1;
-  const CallError& error = liveness_.record_reset(reset, is_same_incarnation, now);
+  const CallError& error = liveness_.record_reset(is_same_incarnation);
   // Any server of the cluster can sign a RESET for a datagram that was copied to it, and a source address can
   // be forged. With calls at stake, the real server therefore gets a few probes to contradict it.
   if (get_call_count() == link_->exchange.get_unsent_count() || liveness_.is_silent())
@@ -302,8 +297,7 @@ TimePoint ClientConnection::get_keepalive_time(TimePoint now) const {
 }
 
 TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
-  if (!link_)
-    return state_ == State::kSearching && peer_.queued_count > 0 ? TimePoint{} : handshake_.get_hello_time();
+  if (!link_) return handshake_.get_hello_time();
   if (link_->has_path_challenge()) return TimePoint{};
   if (state_ == State::kClosing) return link_->recovery.get_probe_time();
   const TimePoint keepalive_time = get_keepalive_time(now);
@@ -378,30 +372,33 @@ std::size_t ClientConnection::get_pulled_bytes() const {
 void ClientConnection::handle_probe_timeout(TimePoint now) {
   if (state_ == State::kClosing && liveness_.is_close_timed_out()) return set_state(State::kClosed);
   if (const std::optional<CallError> error = liveness_.find_failure()) return abort_connection(*error, now);
+  if (liveness_.is_suspect()) link_->exchange.get_transfers().yield_response_memory();
+  const bool has_waiting_call =
+      link_->exchange.get_unsent_count() > 0 ||
+      (takes_new_calls() &&
+       (peer_.queued_count > 0 || peer_.health.get_demand_time() > link_->recovery.get_last_send_time()));
+  if (state_ == State::kEstablished && !has_waiting_call &&
+      liveness_.can_skip_probe(get_call_count(), get_min_deadline() != TimePoint::max(), now)) {
+    // The server may be back by the next call, which therefore waits for a probe.
+    if (peer_.connection == this) peer_.health.mark_up();
+    return liveness_.skip_probe(now);
+  }
   if (liveness_.is_silent()) {
     link_->exchange.get_delays().record_silence();
-    detect_down_server(link_->recovery.get_silence_duration(), now);
+    if (liveness_.has_timed_out() && !liveness_.has_skipped_probe()) detect_down_server(now);
     if (state_ != State::kClosing) handle_silence(now);
   }
-  if (liveness_.is_silence_lasting()) link_->exchange.get_transfers().yield_response_memory();
-  const bool copies_frames = liveness_.record_probe(now);
+  const bool copies_frames = liveness_.record_probe();
+  liveness_.schedule_probe(now);
   if (state_ == State::kClosing) return link_->send_close(now);
   link_->send_probe(copies_frames, now);
   if (liveness_.take_incarnation_query()) handshake_.ask_incarnation();
 }
 
 // The calls of a peer with a resolver wait for the server that it finds.
-void ClientConnection::detect_down_server(Duration silence_duration, TimePoint now) {
+void ClientConnection::detect_down_server(TimePoint now) {
   const Duration failure_timeout = context_.options.tuning.failure_timeout;
-  if (peer_.connection != this || peer_.resolver || silence_duration < failure_timeout ||
-      !peer_.routes.is_search_unanswered())
-    return;
-  // After a long answer delay the latest probe may be old. Calls fail only once a prompt one is unanswered
-  // too.
-  if (peer_.answer_delay.is_long()) {
-    if (peer_.queued_count > 0 || (link_ && link_->exchange.get_unsent_count() > 0)) peer_.answer_delay = {};
-    return;
-  }
+  if (peer_.connection != this || peer_.resolver || !peer_.routes.is_search_unanswered()) return;
   const auto cause = context_.path_errors.find_cause(get_route().address, now);
   if (!peer_.health.mark_down(describe_silence(cause, SilenceEffect::kServerDown))) return;
   for (ClientConnection* connection : peer_.connections) {
@@ -414,8 +411,12 @@ void ClientConnection::detect_down_server(Duration silence_duration, TimePoint n
 // A transmitted call could not run on another server anyway: only its own has the connection's keys.
 void ClientConnection::handle_silence(TimePoint now) {
   RouteSelector& routes = peer_.routes;
+  if (route_.is_current() && !liveness_.has_timed_out()) {
+    if (liveness_.is_suspect() && !routes.is_searching()) route_.report_failure(true, now);
+    return;
+  }
   if (!liveness_.is_thread_stuck()) {
-    if (!route_.report_failure(false, now)) {
+    if (!route_.report_failure(true, now)) {
       const bool has_calls = get_call_count() + peer_.queued_count > 0;
       if (!liveness_.record_silence(has_calls && routes.would_server_accept_connection(link_->incarnation)))
         return;

@@ -23,7 +23,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// A connection only moves down this list.
   enum class State : std::uint8_t {
     kConnecting,
-    kSearching,  ///< The handshake has outlasted its calls, and continues for a route search.
     /// It was opened with HelloPurpose::kInspect, and has had no ack without the retire flag. A drain does
     /// not wait for such a connection, so it carries one inspection call and no other.
     kInspecting,
@@ -49,7 +48,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// See ConnectionRoute::find_probe.
   RouteProbe* find_probe(const ProbeNonce& nonce) { return route_.find_probe(nonce); }
 
-  bool is_awaiting_answer() const { return state_ <= State::kSearching; }
+  bool is_awaiting_answer() const { return state_ == State::kConnecting; }
   bool takes_new_calls() const { return state_ == State::kEstablished || state_ == State::kInspecting; }
   /// True if it is in Peer::parallel_connections.
   bool is_parallel() const { return state_ <= State::kEstablished && peer_.connection != this; }
@@ -71,7 +70,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   // Each of these takes a datagram whose tag is valid, except handle_data, which verifies it.
   /// The server has passed Handshake::verify_answer and the peer's ServerVerifier.
   void handle_welcome(const ReceivedWelcome& received);
-  void handle_notice(const Notice& notice, const Address& source, TimePoint now);
+  void handle_notice(const Notice& notice, Duration retry_delay, const Address& source, TimePoint now);
   void handle_reset(const Reset& reset, const Address& source, TimePoint now);
   void handle_data(const DataHeader& header, ByteView datagram, const Address& source, TimePoint arrival_time,
                    Duration queue_delay, TimePoint now);
@@ -143,7 +142,10 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   }
   /// Returns the error of a call whose deadline has passed.
   CallError record_timeout(const Call& call) {
-    return link_ ? link_->record_timeout(call) : handshake_.explain_timeout(call.get_timeout_us());
+    if (link_) return link_->record_timeout(call);
+    peer_.health.record_demand(call.deadline);
+    liveness_.record_call_timeout(call.deadline - call.submit_time);
+    return handshake_.explain_timeout(call.get_timeout_us());
   }
 
   /// See KeyProver::handle_key_change.
@@ -188,10 +190,10 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void handle_probe_timeout(TimePoint now);
   /// Moves a silent connection to another route to its server, or leaves new calls to another connection.
   void handle_silence(TimePoint now);
-  /// Marks the peer as down after `silence_duration` of Peer::connection, if no other route answers either.
-  /// Call it before the failure is reported to the route search, whose probes must have had time for an
-  /// answer.
-  void detect_down_server(Duration silence_duration, TimePoint now);
+  /// The connection has been silent for failure_timeout. Marks the peer as down if no other route answers
+  /// either. Call it before the failure is reported to the route search, whose probes must have had time for
+  /// an answer.
+  void detect_down_server(TimePoint now);
   void give_up_hung_calls(TimePoint now);
   void check_preemption(TimePoint now);
 
@@ -203,7 +205,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// The latest datagram showed it, and give_up_hung_calls has not run since.
   bool has_hung_call_ = false;
   std::optional<ConnectionLink> link_;
-  Liveness liveness_{context_, peer_.answer_delay};
+  Liveness liveness_{context_};
   ConnectionRoute route_{context_, peer_};
   Handshake handshake_;
   SlotPreemption preemption_;

@@ -60,8 +60,7 @@ inline void ConnectionLink::handle_ack(const AckHeader& ack, std::uint64_t packe
   if (send_time != previous_send_time) {
     if (recovery.get_acked_class() == TrafficClass::kBulk)
       context_.client_bulk_delay.record_batch(connection_id_, queue_delay, now);
-    // After a gap, a lost reply may have acked the packet much earlier, so its age is no wait in the server.
-    liveness_.record_new_ack(ack_delay || has_gap ? ack_delay : arrival_time - send_time, arrival_time, now);
+    liveness_.record_new_ack(ack_delay);
   }
   liveness_.record_datagram();
   DelayRecorder& delays = exchange.get_delays();

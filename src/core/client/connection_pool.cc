@@ -304,7 +304,8 @@ void ConnectionPool::handle_notice(ByteView datagram, const Address& source, Tim
       connection->get_handshake().verify_answer(*notice, source)) {
     connection->get_handshake().record_refusal(kServerIsDraining);
   } else if (notice->reason != NoticeReason::kWrongService) {
-    connection->handle_notice(*notice, source, now);
+    connection->handle_notice(*notice, std::chrono::microseconds(parameters.retry_delay_us.value_or(0)),
+                              source, now);
   } else if (connection->is_awaiting_answer() && connection->get_handshake().verify_answer(*notice, source)) {
     verify_server(*connection, notice->incarnation, parameters.service_name, now);
   } else {

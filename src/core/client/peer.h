@@ -12,7 +12,6 @@
 #include "core/path/name_state.h"
 #include "core/path/route_selector.h"
 #include "core/path/server_verifier.h"
-#include "core/recovery/answer_delay.h"
 #include "crpc/detail/session_backend.h"
 #include "crpc/peer_statistics.h"
 #include "crypto/connection_keys.h"
@@ -231,7 +230,6 @@ struct Peer {
   /// The key that the next handshake tries first, or one that is not in the ring for the first of the ring.
   /// It saves the round trip in which the server names its choice.
   KeyId key_id = kInsecureKeyId;
-  AnswerDelay answer_delay;
   /// Of the server of the latest connection. It is set before any call is queued.
   std::shared_ptr<PeerStatistics> statistics;
 };

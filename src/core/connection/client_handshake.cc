@@ -3,17 +3,15 @@
 #include <algorithm>
 
 #include "core/client/peer.h"
+#include "core/connection/probe_backoff.h"
 
 namespace crpc::detail {
 namespace {
 
 constexpr Duration kFirstHelloInterval = std::chrono::milliseconds(2);
-constexpr std::uint32_t kMaxBackoffExponent = 4;
 constexpr std::uint32_t kMaxEvictionExponent = 7;
 /// Enough for another key and a retry token. Further requests, as from servers that disagree, back off.
 constexpr std::uint8_t kMaxImmediateRetryCount = 4;
-/// At this interval, 100,000 waiting clients take about half of a server thread.
-constexpr Duration kMaxBusyBackoff = std::chrono::seconds(1);
 
 /// Returns `key_id` if the client offers it, and otherwise its first key.
 KeyId select_offered_key(const KeyRing& key_ring, KeyId key_id) {
@@ -78,10 +76,14 @@ void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, 
   schedule_next_hello(min_backoff, now);
 }
 
+// The intervals grow fivefold, because a burst of clients sends each HELLO before any sees an answer. Those
+// to a server that has refused only double, because they drive the search for another.
 void Handshake::schedule_next_hello(Duration min_backoff, TimePoint now) {
-  const Duration interval = std::max(
-      min_backoff, kFirstHelloInterval * (1 << std::max(min_backoff_exponent_,
-                                                        std::min(unanswered_count_, kMaxBackoffExponent))));
+  backoff_ = unanswered_count_ == 0
+                 ? kFirstHelloInterval
+                 : std::min(backoff_ * (has_refusal() ? 2 : 5), ProbeBackoff::kMaxInterval);
+  const Duration interval =
+      std::max({min_backoff, backoff_, kFirstHelloInterval * (1 << min_backoff_exponent_)});
   const auto jitter = std::to_integer<int>(id_.client_nonce[unanswered_count_++ % id_.client_nonce.size()]);
   last_hello_time_ = now;
   hello_time_ = now + interval + interval * jitter / 512;
@@ -110,12 +112,10 @@ void Handshake::schedule_retry() {
   unanswered_count_ = 0;
 }
 
-// Waiting for about as long as the attempt has lasted doubles the interval.
-void Handshake::back_off(TimePoint now) {
+void Handshake::postpone_hello(TimePoint retry_time) {
   busy_lifetime_ = kRefusalLifetime;
   if (!has_unanswered_hello()) return;
-  const Duration interval = std::clamp(now - exchange_start_time_, kFirstHelloInterval, kMaxBusyBackoff);
-  hello_time_ = now + interval / 2 + interval * draw_random<std::uint8_t>(context_.entropy) / 256;
+  hello_time_ = retry_time;
   silence_duration_ = {};
   unanswered_count_ = 0;
 }
@@ -134,7 +134,7 @@ bool Handshake::verify_answer(const Answer& answer, const Address& source) {
 template bool Handshake::verify_answer(const Welcome& answer, const Address& source);
 template bool Handshake::verify_answer(const Notice& answer, const Address& source);
 
-std::optional<CallError> Handshake::handle_notice(const Notice& notice, TimePoint now) {
+std::optional<CallError> Handshake::handle_notice(const Notice& notice, Duration retry_delay, TimePoint now) {
   switch (notice.reason) {
     case NoticeReason::kKeyNotAccepted:
       key_rejection_lifetime_ = kRefusalLifetime;
@@ -149,7 +149,7 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice, TimePoin
       return std::nullopt;
     case NoticeReason::kBusy:
       retry_token_ = notice.value;
-      back_off(now);
+      postpone_hello(now + retry_delay);
       return std::nullopt;
     case NoticeReason::kDraining:
       return kServerIsDraining;
@@ -192,7 +192,7 @@ Duration Handshake::estimate_rtt(TimePoint arrival_time) const {
   const bool is_ambiguous = unanswered_count_ > 1;
   return std::clamp<Duration>(arrival_time - last_hello_time_,
                               is_ambiguous ? kFirstHelloInterval : Duration::zero(),
-                              kFirstHelloInterval * (1 << kMaxBackoffExponent));
+                              ProbeBackoff::kMaxInterval);
 }
 
 CallError Handshake::explain_key_rejection() const {

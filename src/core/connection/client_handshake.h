@@ -66,7 +66,7 @@ class Handshake {
   template <class Answer>
   bool verify_answer(const Answer& answer, const Address& source);
   /// Handles an answer other than WELCOME. Returns an error if the server refuses the connection.
-  std::optional<CallError> handle_notice(const Notice& notice, TimePoint now);
+  std::optional<CallError> handle_notice(const Notice& notice, Duration retry_delay, TimePoint now);
   /// Completes the key exchange. Returns the channel, or nothing if the WELCOME is invalid.
   std::optional<Channel> open_channel(const ReceivedWelcome& received);
 
@@ -94,7 +94,7 @@ class Handshake {
   /// The server has asked for another HELLO.
   void schedule_retry();
   /// The server has no time for this key exchange now.
-  void back_off(TimePoint now);
+  void postpone_hello(TimePoint retry_time);
   void schedule_next_hello(Duration min_backoff, TimePoint now);
   CallError explain_key_rejection() const;
 
@@ -122,6 +122,7 @@ class Handshake {
   TimePoint exchange_start_time_;
   TimePoint last_hello_time_;
   TimePoint hello_time_;
+  Duration backoff_{};
   Duration silence_duration_{};
 };
 

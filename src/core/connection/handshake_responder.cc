@@ -18,6 +18,9 @@ constexpr std::size_t kMaxQueuedHellos = 64;
 constexpr Duration kMaxExchangeBacklog = std::chrono::milliseconds(50);
 /// A longer measurement includes a pause of the thread.
 constexpr Duration kMaxExchangeDuration = std::chrono::milliseconds(1);
+/// At this interval, 100,000 waiting clients take about half of a server thread.
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
+constexpr Duration kMaxExchangeGap = std::chrono::milliseconds(10);
 constexpr std::size_t kMaxAttemptExpiriesPerPoll = 32;
 
 bool is_connection_request(const Hello& hello) {
@@ -157,15 +160,22 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
     if (!received.is_fresh)
       return send_notice(received, NoticeReason::kRetry, make_retry_token(received.source, now));
   }
+  if (queue_.size() == kMaxQueuedHellos && !received.is_fresh) return postpone_hello(received, now);
   if (!check_freshness(received, now)) return;
   if (queue_.size() == kMaxQueuedHellos) {
-    send_notice(queue_.front(), NoticeReason::kBusy, make_retry_token(queue_.front().source, now));
+    postpone_hello(queue_.front(), now);
     attempts_.erase(get_attempt_id(queue_.front().hello));
     queue_.pop_front();
   }
   if (queue_.empty()) wait_start_time_ = now;
   queue_.push_back(received);
   attempts_[id] = {};
+}
+
+void HandshakeResponder::postpone_hello(const ReceivedHello& received, TimePoint now) {
+  last_retry_time_ = std::min(std::max(last_retry_time_, now) + exchange_interval_, now + kMaxRetryDelay);
+  send_notice(received, NoticeReason::kBusy, make_retry_token(received.source, now), false,
+              static_cast<std::uint32_t>((last_retry_time_ - now) / std::chrono::microseconds(1)));
 }
 
 // Under load, the sockets of a thread together spend a third of its time on key exchanges.
@@ -187,7 +197,12 @@ void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
       attempts_.emplace(id, *attempt);
       expire_attempts(now);
     }
+    const TimePoint previous_time = std::max(wait_start_time_, exchange_end_time_);
     exchange_end_time_ = context_.clock->get_time();
+    // The exchanges come in runs, so the mean spans several. A longer gap is a backlog or a pause, which
+    // ends.
+    exchange_interval_ +=
+        (std::min(exchange_end_time_ - previous_time, kMaxExchangeGap) - exchange_interval_) / 128;
     exchange_duration_ =
         std::min(exchange_end_time_ - std::exchange(now, exchange_end_time_), kMaxExchangeDuration);
   } while (!queue_.empty() && now + exchange_duration_ <= end_time);
@@ -277,14 +292,14 @@ void HandshakeResponder::send_key_rejection(const ReceivedHello& received) {
 }
 
 void HandshakeResponder::send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value,
-                                     bool states_service_name) {
+                                     bool states_service_name, std::optional<std::uint32_t> retry_delay_us) {
   const Notice notice{{DatagramType::kNotice, received.hello.header.key_id},
                       received.hello.handshake,
                       reason,
                       value,
                       connections_.get_incarnation(),
                       owns_dialled_address(received)};
-  HandshakeParameters parameters;
+  HandshakeParameters parameters{.retry_delay_us = retry_delay_us};
   if (states_service_name) parameters.service_name = context_.options.service_name.get_text();
   context_.send_handshake_message(received.destination, received.source, notice, parameters);
 }

@@ -12,7 +12,7 @@ namespace crpc::detail {
 /// A key exchange takes as long as hundreds of small calls, and anyone can replay a HELLO, so three rules
 /// bound its cost (journal/handshake.md). A repeated HELLO gets the first WELCOME again. Beyond a few
 /// unconfirmed connections, a HELLO needs a recent retry token. And key exchanges wait in a short queue,
-/// which takes a limited part of a busy thread's time; the clients that it has no room for back off.
+/// which takes a limited part of a busy thread's time; it tells the other clients when to return.
 class HandshakeResponder {
  public:
   /// The number of key exchanges that replayed HELLOs can cause per ConnectionTable::kUnconfirmedTimeout.
@@ -72,7 +72,9 @@ class HandshakeResponder {
                     const KeyExchangeMessage& key_exchange);
   void send_key_rejection(const ReceivedHello& received);
   void send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value = 0,
-                   bool states_service_name = true);
+                   bool states_service_name = true, std::optional<std::uint32_t> retry_delay_us = {});
+  /// Tells the client of `received` to return after all that were told so before.
+  void postpone_hello(const ReceivedHello& received, TimePoint now);
 
   CoreContext& context_;
   ConnectionTable& connections_;
@@ -85,6 +87,10 @@ class HandshakeResponder {
   /// Of the latest key exchange.
   TimePoint exchange_end_time_;
   Duration exchange_duration_{};
+  /// The mean time from one key exchange to the next, while HELLOs wait.
+  Duration exchange_interval_ = std::chrono::microseconds(200);
+  /// When the latest postponed HELLO is to return.
+  TimePoint last_retry_time_;
   std::map<AttemptId, Attempt> attempts_;
   /// The answered attempts with their expiry times, oldest first.
   std::deque<std::pair<AttemptId, TimePoint>> attempt_order_;

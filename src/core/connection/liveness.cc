@@ -9,12 +9,10 @@ namespace {
 
 /// Probes keep a connection alive, so several must leave before the server's idle timeout.
 constexpr int kProbesPerValidityPeriod = 4;
+/// The probes of sparse connections take about the inverse of this of their server's time.
+constexpr int kRoundsPerSparseProbe = 64;
 constexpr std::uint32_t kMaxCloseProbeCount = 12;
 constexpr std::uint32_t kProbesPerIncarnationQuery = 8;
-/// A shorter silence is usually a stall.
-constexpr Duration kLastingSilence = std::chrono::milliseconds(100);
-/// A connection that has never been acked holds no call, so it is cheap to replace.
-constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
 
 /// A draining server stops waiting after DrainMonitor::kBusySilence, which is several times as long.
 constexpr Duration kRetiringKeepaliveInterval = std::chrono::milliseconds(500);
@@ -31,15 +29,12 @@ CallError make_give_up_error(const char* format, Duration timeout) {
           {format, 0, static_cast<std::uint64_t>(timeout / std::chrono::milliseconds(1))}};
 }
 
-Duration Liveness::compute_min_backoff(Duration silence_duration, TimePoint now) const {
-  Duration queue_backoff =
-      std::min(answer_delay_.compute_backoff(now), context_.options.tuning.failure_timeout);
-  Duration fleet_backoff = silent_peer_entry_.compute_min_backoff(silence_duration);
-  if (recovery_ != nullptr) {
-    queue_backoff = std::min(queue_backoff, validity_period_ / kProbesPerValidityPeriod);
-    fleet_backoff = std::min(fleet_backoff, recovery_->get_max_probe_interval());
-  }
-  return std::max(queue_backoff, fleet_backoff);
+Duration Liveness::record_hello(Duration silence_duration) {
+  backoff_.set_silent(true);
+  // The server's queue has grown since its latest answer, or this HELLO would not be needed.
+  if (has_handshake_delay_) record_handshake_delay(2 * backoff_.get_round_duration());
+  return std::min({backoff_.compute_interval(silence_duration, 0), context_.options.tuning.failure_timeout,
+                   max_hello_interval_});
 }
 
 void Liveness::start_monitoring(LossRecovery& recovery, Duration server_idle_timeout) {
@@ -47,7 +42,7 @@ void Liveness::start_monitoring(LossRecovery& recovery, Duration server_idle_tim
   validity_period_ = server_idle_timeout / 2;
   recovery.set_max_probe_timeout(
       std::max<Duration>(validity_period_ / kProbesPerValidityPeriod, std::chrono::milliseconds(1)));
-  silent_peer_entry_.set_silent(false);
+  backoff_.set_silent(false);
 }
 
 // The next probe may leave too late to tell a draining server that this client is alive.
@@ -57,40 +52,60 @@ void Liveness::record_retirement_notice(TimePoint now) {
     is_notice_answer_due_ = true;
 }
 
-const CallError& Liveness::record_reset(const Reset& reset, bool is_same_incarnation, TimePoint now) {
-  answer_delay_.record_answer(now - recovery_->get_send_time(reset.packet_number), now);
-  reset_error_ = is_same_incarnation ? &kConnectionForgotten : &kServerRestarted;
-  return *reset_error_;
-}
-
 void Liveness::record_key_rejection() { key_rejection_lifetime_ = Handshake::kRefusalLifetime; }
 
 std::optional<CallError> Liveness::find_failure() const {
   if (!is_silent()) return std::nullopt;
   if (reset_error_ != nullptr) return *reset_error_;
-  const Duration timeout = std::min(context_.options.tuning.give_up_timeout,
-                                    has_ack() ? Duration::max() : kUnconfirmedGiveUpTimeout);
+  const Duration timeout = context_.options.tuning.give_up_timeout;
   if (recovery_->get_silence_duration() < timeout) return std::nullopt;
   return make_give_up_error("the server was silent for the give_up_timeout of {limit} ms", timeout);
 }
 
 bool Liveness::is_close_timed_out() const { return recovery_->get_probe_count() >= kMaxCloseProbeCount; }
 
-bool Liveness::is_silence_lasting() const {
-  return is_silent() && recovery_->get_silence_duration() >= kLastingSilence;
-}
-
 TimePoint Liveness::get_keepalive_time(bool is_retiring, bool has_unanswered_request) const {
   Duration max_interval = Duration::max();
   if (is_retiring)
     max_interval = has_unanswered_request ? kLostRequestKeepaliveInterval : kRetiringKeepaliveInterval;
-  return recovery_->get_acked_send_time() + std::min(validity_period_, max_interval);
+  // The rest of the server's idle timeout is for a growing queue, and for lost probes.
+  return recovery_->get_acked_send_time() + std::min(validity_period_ / 2, max_interval);
 }
 
-bool Liveness::record_probe(TimePoint now) {
-  silent_peer_entry_.set_silent(is_silent());
+// A server can hold far more sparse connections than it could answer every few milliseconds. Such a
+// connection therefore probes no more often than it sends otherwise, except that a call gets several probes
+// in its timeout.
+bool Liveness::can_skip_probe(std::size_t call_count, bool has_live_call, TimePoint now) const {
+  if ((has_live_call && recovery_->get_probe_count() == 0) || !has_ack() ||
+      backoff_.get_round_duration() <= ProbeBackoff::kMinSparseRound)
+    return false;
+  const Duration silence_duration = recovery_->get_silence_duration();
+  const Duration idle_duration = now - silence_duration - recovery_->get_acked_send_time();
+  return now - recovery_->get_last_send_time() <
+         std::min(
+             {backoff_.get_round_duration() * kRoundsPerSparseProbe / std::max<std::int64_t>(call_count, 1),
+              idle_duration,
+              has_live_call ? std::max(recovery_->get_max_wait(), silence_duration) : Duration::max(),
+              validity_period_ / kProbesPerValidityPeriod});
+}
+
+bool Liveness::record_probe() {
+  backoff_.set_silent(is_silent());
+  has_skipped_probe_ = false;
   ++context_.statistics.probes_sent;
-  return recovery_->record_probe(now, compute_min_backoff(recovery_->get_silence_duration(), now));
+  return recovery_->record_probe();
+}
+
+void Liveness::schedule_probe(TimePoint now) {
+  const Duration failure_timeout = get_failure_timeout();
+  const Duration silence_duration = recovery_->get_silence_duration();
+  const Duration backoff =
+      std::min({backoff_.compute_interval(silence_duration, recovery_->get_probe_count()), failure_timeout,
+                recovery_->get_max_probe_interval(), validity_period_ / kProbesPerValidityPeriod});
+  // The verdict does not wait for the backoff.
+  const bool is_verdict_pending = is_silent() && silence_duration < failure_timeout;
+  recovery_->schedule_probe(now, backoff,
+                            is_verdict_pending ? failure_timeout - silence_duration : Duration::max());
 }
 
 // A restart shows as RESET, unless the new server signs that with a key that the client lacks.

@@ -3,10 +3,9 @@
 #include <optional>
 
 #include "core/client/call.h"
-#include "core/connection/silent_peer_entry.h"
+#include "core/connection/probe_backoff.h"
 #include "core/core_context.h"
 #include "core/path/route_search.h"
-#include "core/recovery/answer_delay.h"
 #include "core/recovery/loss_recovery.h"
 
 namespace crpc::detail {
@@ -19,14 +18,21 @@ inline constexpr CallError kConnectionForgotten{Status::kSessionReset,
 /// It holds every timeout that concerns a silent server, and sends nothing itself.
 class Liveness {
  public:
-  /// Both arguments outlive it. `answer_delay` is that of the connection's Peer.
-  Liveness(CoreContext& context, AnswerDelay& answer_delay)
-      : context_(context), answer_delay_(answer_delay), silent_peer_entry_(context.silent_peer_count) {}
+  /// `context` outlives it.
+  explicit Liveness(CoreContext& context) : context_(context), backoff_(context.silent_peer_count) {}
 
-  /// A HELLO leaves.
-  void record_hello() { silent_peer_entry_.set_silent(true); }
-  /// Returns the minimum time from a probe or HELLO to the next.
-  Duration compute_min_backoff(Duration silence_duration, TimePoint now) const;
+  /// A HELLO leaves after `silence_duration`. Returns the minimum time until the next.
+  Duration record_hello(Duration silence_duration);
+  /// The server has asked for another HELLO, `delay` after the first. Returns the minimum time until that.
+  Duration record_handshake_delay(Duration delay) {
+    has_handshake_delay_ = true;
+    backoff_.record_handshake_delay(std::min(delay, context_.options.tuning.failure_timeout));
+    return backoff_.get_round_duration();
+  }
+  /// A call with `timeout` has expired while it waited for the handshake.
+  void record_call_timeout(Duration timeout) {
+    max_hello_interval_ = std::max(timeout / 4, ProbeBackoff::kMaxInterval);
+  }
 
   /// The server has sent WELCOME. All members below require that. `recovery` outlives this object's use.
   void start_monitoring(LossRecovery& recovery, Duration server_idle_timeout);
@@ -36,18 +42,18 @@ class Liveness {
   /// Follows LossRecovery::handle_ack of each authentic data datagram.
   void record_datagram() {
     reset_error_ = nullptr;
-    silent_peer_entry_.set_silent(is_silent());
+    backoff_.set_silent(is_silent());
   }
-  /// Precedes record_datagram if its ack names a later packet. That waited `answer_delay` in the server.
-  void record_new_ack(std::optional<Duration> answer_delay, TimePoint arrival_time, TimePoint now) {
+  /// Precedes record_datagram if its ack names a later packet. That spent `ack_delay` in the server.
+  void record_new_ack(std::optional<Duration> ack_delay) {
     stuck_probe_count_ = 0;
-    if (answer_delay) answer_delay_.record_answer(*answer_delay, arrival_time);
-    // A probe would now find the server's socket full.
-    if (answer_delay_.is_long()) recovery_->postpone_probe(now + compute_min_backoff({}, now));
+    if (ack_delay) backoff_.record_server_load(recovery_->get_client_count(), *ack_delay);
   }
   void record_retirement_notice(TimePoint now);
   /// Returns the error for the connection's calls, which applies once the server is silent too.
-  const CallError& record_reset(const Reset& reset, bool is_same_incarnation, TimePoint now);
+  const CallError& record_reset(bool is_same_incarnation) {
+    return *(reset_error_ = is_same_incarnation ? &kConnectionForgotten : &kServerRestarted);
+  }
   /// An unauthenticated NOTICE says that the server at the address has none of the client's keys.
   void record_key_rejection();
 
@@ -63,8 +69,10 @@ class Liveness {
   std::optional<CallError> find_failure() const;
   /// True if a connection that repeats CLOSE stops doing so.
   bool is_close_timed_out() const;
-  /// True if the silence is too long for a stall, so that other connections should get the response memory.
-  bool is_silence_lasting() const;
+  /// True if the server has been silent for failure_timeout, despite probes.
+  bool has_timed_out() const { return is_silent_for(get_failure_timeout()); }
+  /// True from half of that time on. A route search then starts, so that its answers are there in time.
+  bool is_suspect() const { return is_silent_for(get_failure_timeout() / 2); }
 
   // Probes.
 
@@ -73,8 +81,19 @@ class Liveness {
   /// True if an empty packet must answer a retirement notice, although an earlier packet is in flight.
   bool is_notice_answer_due() const { return is_notice_answer_due_; }
   void record_keepalive() { notice_answer_count_ += std::exchange(is_notice_answer_due_, false) ? 1 : 0; }
-  /// The probe timeout has expired. Returns true if the probe should copy unanswered frames.
-  bool record_probe(TimePoint now);
+  /// The probe timeout has expired, and the server has `call_count` calls of the connection. Returns true if
+  /// a sparse connection may omit this probe, provided that no other call waits.
+  bool can_skip_probe(std::size_t call_count, bool has_live_call, TimePoint now) const;
+  void skip_probe(TimePoint now) {
+    has_skipped_probe_ = true;
+    schedule_probe(now);
+  }
+  /// True if the latest probe timeout sent nothing.
+  bool has_skipped_probe() const { return has_skipped_probe_; }
+  /// A probe leaves. Returns true if it should copy unanswered frames.
+  bool record_probe();
+  /// Follows each probe timeout.
+  void schedule_probe(TimePoint now);
   /// Returns whether a HELLO that asks for the incarnation follows that probe.
   bool take_incarnation_query();
 
@@ -88,10 +107,18 @@ class Liveness {
   bool is_thread_stuck() const { return stuck_probe_count_ == RouteSearch::kAttemptCount; }
 
  private:
+  /// The probes before the first ack know nothing of the server's queue, and so prove less.
+  Duration get_failure_timeout() const {
+    return context_.options.tuning.failure_timeout * (has_ack() ? 1 : 2);
+  }
+  bool is_silent_for(Duration duration) const {
+    return is_silent() && recovery_->get_silence_duration() >= duration;
+  }
+
   CoreContext& context_;
-  AnswerDelay& answer_delay_;
   LossRecovery* recovery_ = nullptr;
-  SilentPeerEntry silent_peer_entry_;
+  ProbeBackoff backoff_;
+  Duration max_hello_interval_ = Duration::max();
   /// Half of the server's idle timeout.
   Duration validity_period_{};
   /// Set from a valid RESET until the server sends data again.
@@ -100,6 +127,8 @@ class Liveness {
   std::uint8_t stuck_probe_count_ = 0;
   /// A key rejection expires after this many further probes.
   std::uint8_t key_rejection_lifetime_ = 0;
+  bool has_handshake_delay_ = false;
+  bool has_skipped_probe_ = false;
   bool is_notice_answer_due_ = false;
   std::uint8_t notice_answer_count_ = 0;
 };

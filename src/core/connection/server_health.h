@@ -8,8 +8,8 @@ namespace crpc::detail {
 /// lasts only while a connection keeps probing, so it is never older than one probe interval.
 class ServerHealth {
  public:
-  /// A handshake that no call waits for continues for this long, because a route search can outlast its
-  /// calls.
+  /// A handshake that no call waits for continues for this long, because a route search or a busy server
+  /// can outlast its calls.
   static constexpr Duration kProbingDuration = std::chrono::seconds(1);
 
   bool is_down() const { return error_format_ != nullptr; }
@@ -21,15 +21,18 @@ class ServerHealth {
 
   /// Returns the error for a call that does not wait. Requires is_down.
   CallError record_refusal(Duration failure_timeout, TimePoint now) {
-    refusal_time_ = now;
+    record_demand(now);
     return {Status::kUnavailable,
             {error_format_, 0, static_cast<std::uint64_t>(failure_timeout / std::chrono::milliseconds(1))}};
   }
-  bool has_recent_refusal(TimePoint now) const { return now < refusal_time_ + kProbingDuration; }
+  /// A call has needed the server at `now`.
+  void record_demand(TimePoint now) { demand_time_ = now; }
+  TimePoint get_demand_time() const { return demand_time_; }
+  bool has_recent_demand(TimePoint now) const { return now < demand_time_ + kProbingDuration; }
 
  private:
   const char* error_format_ = nullptr;
-  TimePoint refusal_time_;
+  TimePoint demand_time_;
 };
 
 }  // namespace crpc::detail

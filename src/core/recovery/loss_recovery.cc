@@ -8,11 +8,8 @@
 namespace crpc::detail {
 namespace {
 
-/// Short enough that calls succeed within 100 ms of a server's return.
-constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
-/// From the second probe on, per client of the server, times the square of the probes so far. All clients
-/// together then send a stalled server fewer probes than it can discard in the same time.
-constexpr Duration kProbeSpacing = std::chrono::microseconds(2);
+/// A call's timeout cuts no probe interval below this.
+constexpr Duration kMinProbeIntervalLimit = std::chrono::milliseconds(32);
 /// A server asks for a batch delay because batches queue, and its queue varies more than one client's few
 /// samples show. The first probe waits for this part of that delay too, since a needless one costs as much as
 /// a batch.
@@ -41,7 +38,7 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
 }
 
 Duration LossRecovery::get_max_probe_interval() const {
-  return std::max({kMaxProbeBackoff, std::ranges::min(max_waits_), 2 * rtt_.get_base_rtt()});
+  return std::max({kMinProbeIntervalLimit, std::ranges::min(max_waits_), 2 * rtt_.get_base_rtt()});
 }
 
 // With few samples, the PTO reflects a queue long after it has gone, and can exceed the calls' timeout.
@@ -49,17 +46,16 @@ Duration LossRecovery::get_first_probe_interval() const {
   return std::min(get_probe_interval(), std::max(std::ranges::min(max_waits_), 2 * rtt_.get_latest_rtt()));
 }
 
-bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
-  ++probe_count_;
-  // The intervals grow by an eighth each. With doubling, a burst of ten lost probes would cost a thousand
-  // probe timeouts.
-  const std::int64_t step = std::min(probe_count_ - 1, 1000U);
-  const Duration backoff = silence_duration_ / 8 + (client_count_ - 1) * kProbeSpacing * step * step;
+void LossRecovery::schedule_probe(TimePoint now, Duration backoff, Duration max_interval) {
   const Duration interval =
-      std::max(get_probe_interval(), flows_[TrafficClass::kSmall].get_pacer().add_jitter(
-                                         std::max(min_backoff, std::min(backoff, kMaxProbeBackoff))));
+      std::min(std::max(get_probe_interval(), flows_[TrafficClass::kSmall].get_pacer().add_jitter(backoff)),
+               max_interval);
   probe_time_ = now + interval;
   silence_duration_ += interval;
+}
+
+bool LossRecovery::record_probe() {
+  ++probe_count_;
   // A copy saves a round trip after a loss, and only adds load during a stall. On a lossy path, a call that
   // has waited for a long batch delay cannot spare that round trip.
   const bool has_new_loss = std::exchange(has_loss_since_probe_, false);

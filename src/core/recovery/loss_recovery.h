@@ -48,9 +48,11 @@ class LossRecovery {
   bool is_acked(std::uint64_t packet_number) const { return get_packet(packet_number).is_received; }
   /// Requires that the packet is not settled yet.
   TimePoint get_send_time(std::uint64_t packet_number) const { return get_packet(packet_number).send_time; }
-  /// Returns true if the probe should copy unanswered frames. `min_backoff` bounds the mean time until the
-  /// next probe from below.
-  bool record_probe(TimePoint now, Duration min_backoff = {});
+  /// Returns true if the probe should copy unanswered frames.
+  bool record_probe();
+  /// The probe timeout has expired. The next one follows after about `backoff`: at least one PTO, and at most
+  /// `max_interval`.
+  void schedule_probe(TimePoint now, Duration backoff, Duration max_interval);
 
   void record_handshake_rtt(Duration rtt, TimePoint now) { rtt_.record_handshake_rtt(rtt, now); }
 
@@ -123,8 +125,10 @@ class LossRecovery {
   void record_call_timeout(TrafficClass traffic_class, Duration timeout) {
     max_waits_[static_cast<std::size_t>(traffic_class)] = timeout / 4;
   }
-  /// The next probe, if one is due, leaves no earlier than `time`.
-  void postpone_probe(TimePoint time) { probe_time_ = std::max(probe_time_, time); }
+  /// Returns a quarter of the shortest such timeout.
+  Duration get_max_wait() const { return std::ranges::min(max_waits_); }
+  /// Returns the number of the server's clients, as it last stated it.
+  int get_client_count() const { return client_count_; }
   void set_max_probe_timeout(Duration timeout) { max_probe_timeout_ = timeout; }
   /// Returns the sum of both directions' loss rates over about the last thousand packets.
   double get_round_trip_loss_rate() const {
