@@ -28,6 +28,8 @@ class Bottleneck:
     direction: Literal["to_servers", "to_clients"] = "to_servers"
     bits_per_second: float = 1e9
     queue_bytes: int = 65536
+    # If true, the traffic of the other servers, such as backups, bypasses the queue.
+    is_for_first_server: bool = False
 
     @staticmethod
     def for_messages(direction: str, bits_per_second: float, queue_bytes: int) -> "Bottleneck":
@@ -169,10 +171,11 @@ class Network:
     def _add_bottleneck(self, bottleneck: Bottleneck) -> None:
         # The queue is on the ingress path: like a switch, it gives the sender no error or back-pressure.
         field = "dst" if bottleneck.direction == "to_servers" else "src"
+        addresses = get_server_ip(0) if bottleneck.is_for_first_server else SERVER_SUBNET
         run_command("ip link add name bottleneck up type ifb")
         run_command(f"tc qdisc add dev bottleneck root {bottleneck.format_qdisc()}")
         run_command("tc qdisc add dev lo ingress")
         run_command(
-            f"tc filter add dev lo parent ffff: protocol ip u32 match ip {field} {SERVER_SUBNET} "
+            f"tc filter add dev lo parent ffff: protocol ip u32 match ip {field} {addresses} "
             "action mirred egress redirect dev bottleneck"
         )

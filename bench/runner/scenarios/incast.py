@@ -10,7 +10,7 @@ from ..configuration import Configuration, format_flags
 from ..metrics import compute_queue_drop_fraction
 from ..network import Bottleneck
 from ..report import Metrics, Table, format_microseconds, format_number
-from ..shapes import SHORT_SECONDS, SMALLEST_CHUNK_BYTES, STANDARD_LOSS, compute_link_capacity
+from ..shapes import DIRECTIONS, SHORT_SECONDS, SMALLEST_CHUNK_BYTES, STANDARD_LOSS, compute_link_capacity
 from ..trial import run_program
 
 MEAN_SMALL_BYTES = (32 + 512) // 2
@@ -25,6 +25,7 @@ CLIENT_COUNTS = (SENDER_COUNT, 1000)
 # A timeout is 4 times the wire time of all outstanding calls, but longer than a stall of a virtual machine.
 MIN_TIMEOUT_MS = 100
 MIN_WAVE_INTERVAL_MS = 50
+WORKER_HANDLER_US = 20
 FAN_IN_COUNTS = (3, 30, 100, 300, 1000)
 SUSTAINED_METRICS = ("goodput_fraction", "queue_drop_fraction", "jain_index", "timeout_count", "p99_us")
 
@@ -112,6 +113,22 @@ def measure_short(benchmark: Benchmark) -> Table:
     load = replace(SHAPES["small"].make_load(SENDER_COUNT, Bottleneck()), seconds=SHORT_SECONDS)
     loads = {f"threads={count}: crpc": replace(load, server_threads=count) for count in THREAD_COUNTS}
     return measure_closed_loops("300 clients, small calls, 1Gbit/s", SHAPES["small"], loads, benchmark)
+
+
+def measure_late_responses(is_replicated: bool, benchmark: Benchmark) -> Table:
+    """The responses follow a commit, or else a turn on the worker pool."""
+    shape, loads = SHAPES["small"], {}
+    # The worker pool cannot fill a faster link.
+    rates = (250e6, 1e9) if is_replicated else (250e6,)
+    for direction, rate in itertools.product(DIRECTIONS, rates):
+        link = Bottleneck.for_messages(direction, rate, Bottleneck.queue_bytes)
+        link = replace(link, is_for_first_server=True)
+        load = replace(shape.make_load(SENDER_COUNT, link), server_threads=4, is_replicated=is_replicated)
+        if not is_replicated:
+            load = load.with_flags(slow_fraction=1, slow_handler_us=WORKER_HANDLER_US)
+        loads[f"{direction}s, {format_number(rate)}bit/s: crpc"] = load
+    handlers = "replicated" if is_replicated else "worker-pool"
+    return measure_closed_loops(f"300 clients, small calls, {handlers} handlers", shape, loads, benchmark)
 
 
 def measure_waves(shape: Shape, bits_per_second: float, benchmark: Benchmark) -> Table:
@@ -205,6 +222,8 @@ CASES = {
     **{f"bursts-{name}": partial(measure_loss_bursts, shape) for name, shape in SHAPES.items()},
     "pull": partial(measure_pull, SHAPES["64k"]),
     "gather": partial(measure_gather, SHAPES["64k"]),
+    "deferred": partial(measure_late_responses, False),
+    "replicated": partial(measure_late_responses, True),
     "short": partial(measure_short),
     "fan-in": partial(measure_fan_in, SHAPES["64k"]),
 }
