@@ -34,7 +34,7 @@ of 60% drops. Calls/s (and `unknown` per second) in virtual time, with 80,000 of
 - One loss per call at most: 45% drops if half of the calls are deferred.
 - No damping: 8 clients of 10 ms handlers had 6,000 to 17,000 `unknown` per second. Damping only the growth gave less goodput.
 
-**Open.** Handlers that take far longer than the queue holds still make the rate oscillate: `KnownIssue.FewClientsOfSlowHandlersDoNotOverflowAShallowQueue`.
+Handlers that take far longer than the queue holds still made the rate oscillate, until [such calls were paced](late-outcomes.md).
 
 ## Undone
 

@@ -134,13 +134,24 @@ TEST(LateOutcomes, SlowHandlersDoNotMakeTheRateOscillate) {
   EXPECT_LT(star.compute_unknown_ratio(), 0.15);
 }
 
-TEST(KnownIssue, FewClientsOfSlowHandlersDoNotOverflowAShallowQueue) {
+TEST(LateOutcomes, FewClientsOfSlowHandlersDoNotOverflowAShallowQueue) {
   Star star(true, 1);
   start_deferring_server(star, 30ms, kShallowQueue);
   star.add_open_loop_clients(4, 80'000, kShape);
   ASSERT_GT(star.measure_goodput(1s, 2s), 15'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(star.compute_unknown_ratio(), 0.01) << "unknown outcomes",
-                          "unknown outcomes");
+  EXPECT_LT(star.compute_unknown_ratio(), 0.01);
+}
+
+// The bursts need a sixth of the link. Pacing them at their mean rate would delay most calls by a whole
+// period.
+TEST(LateOutcomes, FeasibleBurstsOfSlowCallsAreNotPaced) {
+  Star star;
+  star.simulation.set_default_link({.faults = kStandardLoss});
+  start_deferring_server(star, 20ms, {.ingress_bits_per_second = 1e9});
+  CallStream& stream = star.add_client({1000, 32, {.timeout = 200ms}}, {.slot_count = 4096});
+  stream.start_bursts(star.last_client->get_endpoint(), 1000, 50ms);
+  ASSERT_GT(star.measure_goodput(100ms, 1s), 19'000);
+  EXPECT_LT(stream.latency.get_quantile(0.99), 35ms);
 }
 
 }  // namespace

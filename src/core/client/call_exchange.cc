@@ -350,7 +350,6 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   if (has_resolver() && (kind == AnswerKind::kFailure || kind == AnswerKind::kRefusal)) [[unlikely]]
     offer_refused_call(sequence, answer, now);
   if (kind != AnswerKind::kPending && calls_.is_requested(sequence)) {
-    record_outcome_delay(Duration::zero());
     record_refusal(calls_.window[sequence], answer, now);
     end_call(calls_.window[sequence], describe_answer(calls_.window[sequence], answer), now);
     return true;
@@ -427,7 +426,7 @@ void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
 
 void CallExchange::record_outcome(const DetachedCall& call, std::size_t transfer_bytes, TimePoint now) {
   predictor_.record_response(call.method, transfer_bytes);
-  if (call.pending_time == TimePoint{}) return record_outcome_delay(Duration::zero());
+  if (call.pending_time == TimePoint{}) return;
   record_outcome_delay(now - call.pending_time);
   poller_.record_outcome(call, now);
   delays_.end_deferral(call, now);

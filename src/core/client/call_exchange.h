@@ -174,7 +174,7 @@ class CallExchange {
   TransferSet& get_transfers() { return transfers_; }
   const TransferSet& get_transfers() const { return transfers_; }
   bool has_pending_calls() const { return poller_.has_pending_calls(); }
-  /// Returns the mean time from the ack of a request to its outcome. An inline answer counts as zero.
+  /// Returns the mean time from the ack of a request to its outcome. An inline response counts as zero.
   Duration get_outcome_delay() const { return outcome_delay_; }
   std::size_t get_call_count() const { return call_count_; }
   std::size_t get_unsent_count() const { return requests_.get_unsent_count(); }

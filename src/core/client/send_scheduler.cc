@@ -46,6 +46,7 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time, Dur
 void SendScheduler::record_reply(std::uint64_t packet_number, std::uint64_t highest_packet_number) {
   CongestionController& flow = flows_[TrafficClass::kSmall];
   flow.set_outcome_delay(exchange_.get_outcome_delay());
+  if (exchange_.get_unsent_count() + peer_.queued_count == 0) flow.record_empty_backlog();
   exchange_.get_shedder().set_heavy_loss_rate(flow.get_heavy_loss_rate());
   if (!exchange_.has_pending_calls()) return;
   // A reordered packet has an advance of zero, which cancels the loss that its gap has counted.

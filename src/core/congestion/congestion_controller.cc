@@ -47,6 +47,10 @@ constexpr double kIncastStartRounds = 16;
 /// grow.
 constexpr double kLimitedFraction = 0.5;
 constexpr double kLimitedRounds = 8;
+/// A shorter backlog may be a burst that the link can carry.
+constexpr double kMinBacklogRounds = 4;
+/// A flow below this part of its allowed rate does not wait for its pacer.
+constexpr double kPacedFraction = 0.8;
 constexpr double kMaxSmoothingWeight = 0.5;
 constexpr double kSmoothingBytes = 11200;
 
@@ -113,7 +117,7 @@ bool CongestionController::continue_incast(TimePoint now) {
 void CongestionController::restart_flow(const AckSample& sample) {
   round_ = {.start_time = sample.send_time};
   deliveries_ = {};
-  ack_gap_ = delay_ = smoothed_delay_ = 0;
+  ack_gap_ = charged_delay_ = delay_ = smoothed_delay_ = 0;
   short_queue_rounds_ = count_doubling_rounds();
   round_time_ = to_microseconds(sample.network_rtt);
   losses_.clear_rates();
@@ -154,7 +158,9 @@ void CongestionController::record_ack(AckSample sample) {
   round_.acked_bytes += sample.acked_bytes;
   round_.max_bytes_in_flight = std::max(round_.max_bytes_in_flight, sample.max_bytes_in_flight);
 
-  if (sample.send_time >= round_.start_time + outcome_delay_) complete_round(sample);
+  // A new pacing rate reaches the queue after one outcome delay, and the round then measures it.
+  if (sample.send_time >= round_.start_time + outcome_delay_ + from_microseconds(charged_delay_))
+    complete_round(sample);
   if (prober_.start_due_probe(sample, round_time_, is_incast())) join_probe();
   prober_.record_ack(sample, get_max_delay());
   pacer_.apply_ack_gap(sample.acked_bytes, sample.now);
@@ -162,13 +168,16 @@ void CongestionController::record_ack(AckSample sample) {
 
 void CongestionController::complete_round(const AckSample& sample) {
   const bool was_idle = measure_round(sample);
-  const double used_bytes =
-      ack_gap_ > 0 && !has_been_idle_ ? window_ : static_cast<double>(round_.max_bytes_in_flight);
+  const double used_bytes = ack_gap_ > 0 && !has_been_idle_
+                                ? window_
+                                : static_cast<double>(round_.max_bytes_in_flight) + rate_ * charged_delay_;
+  const bool is_window_used = used_bytes >= kLimitedFraction * window_;
   update_share(sample);
   update_cwnd_limited_state(was_idle, used_bytes);
   update_target(sample);
   path_bytes_ = compute_path_bytes();
-  scale_rate(compute_rate_factor(used_bytes >= kLimitedFraction * window_), compute_max_ack_gap(sample));
+  update_charged_delay();
+  scale_rate(compute_rate_factor(is_window_used), compute_max_ack_gap(sample));
   update_server_window(sample.client_count);
   publish_limits();
   round_ = {.start_time = sample.now};
@@ -230,7 +239,7 @@ void CongestionController::update_share(const AckSample& sample) {
   if (prober_.is_probing()) return;
   const double packet_interval = sample.load.mean_rate == 0 ? 0 : kDatagramBytes / rate;
   round_time_ +=
-      (std::min(std::max(base_rtt_ + delay_, packet_interval), 8 * round_time_ + 1) - round_time_) / 4;
+      (std::min(std::max(get_window_time(delay_), packet_interval), 8 * round_time_ + 1) - round_time_) / 4;
 }
 
 void CongestionController::update_cwnd_limited_state(bool was_idle, double used_bytes) {
@@ -246,6 +255,25 @@ void CongestionController::update_cwnd_limited_state(bool was_idle, double used_
   } else if (limited_rounds_ > 0 && !prober_.is_probing()) {
     --limited_rounds_;
   }
+}
+
+// A deferred call frees the window with its ack, long before its response crosses the link. The window then
+// sets no rate, and the queue swings between empty and full. While a backlog meets congestion, the window
+// therefore covers the outcome delay too, and the pacer enforces the resulting rate. Doing so always would
+// make a load step of slow calls wait for the window to grow, and the connection's other calls behind them.
+void CongestionController::update_charged_delay() {
+  backlog_round_count_ = round_.has_backlog ? backlog_round_count_ + 1 : 0;
+  const double outcome_delay = to_microseconds(outcome_delay_);
+  const bool was_charged = charged_delay_ > 0;
+  if (!was_charged &&
+      (backlog_round_count_ < kMinBacklogRounds || outcome_delay <= base_rtt_ + target_delay_ ||
+       !(has_long_queue(delay_ - prober_.get_floor()) || is_lossy())))
+    return;
+  const double allowed_rate = compute_allowed_rate(delay_);
+  const bool is_paced = limited_rounds_ > 0 && (round_.has_backlog || rate_ >= kPacedFraction * allowed_rate);
+  charged_delay_ = is_paced && outcome_delay > base_rtt_ ? outcome_delay : 0;
+  const double rate = was_charged || !is_paced ? allowed_rate : std::min(allowed_rate, delivery_rate_);
+  window_ = rate * (get_window_time(delay_) + ack_gap_);
 }
 
 void CongestionController::update_target(const AckSample& sample) {
@@ -309,15 +337,13 @@ bool CongestionController::is_accelerating() const { return short_queue_rounds_ 
 
 double CongestionController::compute_rate_factor(bool is_window_used) {
   const double growth = prober_.is_probing() && !is_accelerating() ? 0 : compute_growth(is_window_used);
-  const bool is_sparse = rate_ * (base_rtt_ + delay_) < kSparseBytes;
+  const bool is_sparse = rate_ * get_window_time(delay_) < kSparseBytes;
   // The senders of an incast may all have measured their base round-trip times behind the full queue.
   const bool is_base_rtt_unverified =
       traffic_class_ == TrafficClass::kSmall && is_sparse && is_incast() && !prober_.has_ever_joined();
   const double queue_delay = is_base_rtt_unverified ? base_rtt_ + delay_ : delay_ - prober_.get_floor();
-  // A queue drains at the link's rate, so a flow above the mean rate sees no longer one than the others.
-  const bool has_queue = share_.rate * queue_delay > share_.fraction * kBaseTargetBytes;
   const double loss_rate = losses_.get_current_rate();
-  if (loss_rate <= (has_queue ? kOverflowLossRate : kMaxRandomLossRate)) {
+  if (loss_rate <= (has_long_queue(queue_delay) ? kOverflowLossRate : kMaxRandomLossRate)) {
     const double max_growth =
         kMaxFullGrowthLossRate / std::max(kMaxFullGrowthLossRate, losses_.get_mean_rate());
     return 1 + std::clamp(growth, -0.5, is_window_used ? max_growth : 0.0);
@@ -347,7 +373,7 @@ double CongestionController::compute_growth(bool is_window_used) {
   const double surplus =
       is_queue_short ? 0 : std::max(0.0, 1 - kFairnessTolerance / std::min(allowed_ratio, delivery_ratio));
   const double free_bytes = target_.get_bytes() - rate_ * delay_;
-  const double outstanding_bytes = window_ + rate_ * to_microseconds(outcome_delay_);
+  const double outstanding_bytes = window_ + rate_ * (to_microseconds(outcome_delay_) - charged_delay_);
   return kGain * free_bytes / outstanding_bytes + kFairnessGain * (deficit - surplus) +
          kAcceleration * std::max(0.0, short_queue_rounds_ - kAccelerationDelayRounds) /
              std::max(0.5, delivery_ratio);
@@ -374,7 +400,7 @@ double CongestionController::compute_path_bytes() const {
 
 // Below one datagram per round trip, the window stays and a gap follows each ack.
 void CongestionController::scale_rate(double factor, double max_ack_gap) {
-  const double rtt = base_rtt_ + delay_;
+  const double rtt = get_window_time(delay_);
   const double mean_bytes = factor * window_ * rtt / (rtt + ack_gap_);
   window_ = std::clamp(mean_bytes, kDatagramBytes, socket_queue_limit_ + path_bytes_);
   // The margin absorbs the rounding error of a factor of 1.
@@ -413,7 +439,10 @@ void CongestionController::publish_limits() {
   publish_window();
 
   const double target_bytes = target_.get_bytes();
-  const double pacing_rate = kPacingGain * window_ / base_rtt_;
+  const double pacing_rate =
+      charged_delay_ > 0
+          ? std::max(compute_allowed_rate(delay_), kDatagramBytes / to_microseconds(pacer_.limits.max_gap))
+          : kPacingGain * window_ / base_rtt_;
   // Transfers take turns at the link's rate. Short batches of each would saturate the receiving thread.
   const double burst_rate =
       std::max(pacing_rate, traffic_class_ == TrafficClass::kBulk ? share_.rate / share_.fraction : 0);

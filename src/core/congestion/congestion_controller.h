@@ -26,6 +26,8 @@ class CongestionController {
   /// The answers cross the network `delay` after the acks of their requests, so a round lasts that much
   /// longer.
   void set_outcome_delay(Duration delay) { outcome_delay_ = delay; }
+  /// No call waits to be sent.
+  void record_empty_backlog() { round_.has_backlog = false; }
   /// The flow has no calls.
   void record_idle_state() {
     has_been_idle_ = true;
@@ -65,6 +67,8 @@ class CongestionController {
     Duration network_rtt_sum{};
     Duration ack_delay_sum{};
     int sample_count = 0;
+    /// Calls waited to be sent at every ack.
+    bool has_backlog = true;
     std::size_t acked_bytes = 0;
     std::size_t max_bytes_in_flight = 0;
   };
@@ -78,6 +82,7 @@ class CongestionController {
   bool measure_round(const AckSample& sample);
   void update_share(const AckSample& sample);
   void update_cwnd_limited_state(bool was_idle, double used_bytes);
+  void update_charged_delay();
   void update_target(const AckSample& sample);
   /// Raises the delay floor if the flow's rate shows that the queue is not its own.
   void detect_cross_traffic(double total_rate);
@@ -101,9 +106,16 @@ class CongestionController {
   /// Returns the mean network round-trip time of the round, less `base_rtt_`.
   double compute_round_delay() const;
   double get_max_delay() const;
+  /// True if `queue_delay` stands for more bytes than the link's flows may queue. A queue drains at the
+  /// link's rate, so a flow above the mean rate sees no longer one than the others.
+  bool has_long_queue(double queue_delay) const {
+    return share_.rate * queue_delay > share_.fraction * kBaseTargetBytes;
+  }
   double get_own_queue_bytes() const { return rate_ * (delay_ - prober_.get_floor()); }
+  /// Returns for how long a byte occupies the window if a round trip includes `delay`.
+  double get_window_time(double delay) const { return base_rtt_ + charged_delay_ + delay; }
   /// Returns the rate that the window permits if a round trip includes `delay`.
-  double compute_allowed_rate(double delay) const { return window_ / (base_rtt_ + delay + ack_gap_); }
+  double compute_allowed_rate(double delay) const { return window_ / (get_window_time(delay) + ack_gap_); }
 
   Pacer pacer_;
   TrafficClass traffic_class_;
@@ -124,6 +136,8 @@ class CongestionController {
   double window_;
   /// Follows the ack of a full datagram. Zero unless `window_` is one datagram.
   double ack_gap_ = 0;
+  /// The outcome delay while `window_` covers it, and otherwise zero. See update_charged_delay.
+  double charged_delay_ = 0;
   double server_window_;
   double socket_queue_limit_;
 
@@ -155,6 +169,8 @@ class CongestionController {
   /// idle.
   double limited_round_count_ = 0;
   double busy_round_count_ = 0;
+  /// The number of consecutive rounds with Round::has_backlog.
+  double backlog_round_count_ = 0;
   LossRateEstimator losses_;
   PeakRateEstimator peak_rate_;
   RttProber prober_;
