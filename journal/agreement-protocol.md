@@ -101,3 +101,14 @@ current, because it had answered within an election timeout. The permission now 
 
 A model tester then found that a member whose `fdatasync` hangs looks current too, until it lags by many megabytes. Each member must therefore also have stored what was
 committed at the request, and a primary hands over after 40 election timeouts without progress of its disk.
+
+Both seeds were read again later. In 415061 the stop came 19 ms after the crash, and in 417515 16 ms after it, so both are this bug.
+
+## A rolling restart during a replay
+
+One rolling restart on real processes had gaps of up to 416 ms, with commands of 400 ms in the log. A restarted replica applies its log again. It answers between the long commands, so it
+became a member, and it counted as current because its backlog had few bytes. The primary then handed over to it, or let the other backup stop.
+
+The first two attempts to reproduce this passed. In memory the replica gets a snapshot and replays nothing, and with only long commands it finishes before it joins. With 150 commands of 1 ms between
+them, calls failed after their timeout of 1 s. The primary now times how long each backup takes to apply what it knew to be committed, and relies on it only if that is within an election timeout.
+The longest call of that test then takes under 50 ms. Under a lasting overload a backlog never shrinks, so the primary stops waiting once a round is no longer a quarter shorter than the previous one.

@@ -46,7 +46,7 @@ All were found by a model tester.
 | Find | Cause | Outcome |
 |---|---|---|
 | **Three directories restored from backups served as `healthy`, without 4,803 confirmed updates,** although the store was four epochs ahead. | The record named directories, but no log position. | Each swap records a committed position. `DirectoriesFromBeforeTheRecordAllowNoColdStart` |
-| The same after that fix, 4,059 updates, if no takeover or restart followed the backup. That is the usual case for a nightly snapshot. | Nothing wrote the record. | The primary rewrites it every 10 minutes. `OldDirectoriesOfAnUninterruptedEpochAllowNoColdStart`. **Younger copies stay a known issue.** |
+| The same after that fix, 4,059 updates, if no takeover or restart followed the backup. That is the usual case for a nightly snapshot. | Nothing wrote the record. | The primary rewrites it every 10 minutes. `OldDirectoriesOfAnUninterruptedEpochAllowNoColdStart`. Younger copies were [closed later](restored-backups.md). |
 | **One query of 100 ms caused 113 takeovers in 8.8 s.** | The log thread sent no heartbeat meanwhile, and the client repeated the query on each new primary. | Heartbeats continue. The query takes 104 ms, without a takeover. |
 | **Commands of 200 us collapsed the shard.** At 2.7 times its capacity, 3% of the calls succeeded and 20% were `unknown`; at 0.7 times, 28% and 61%. With 1 ms, the gap was 6.6 s, and the status advised `recover`. | Entries were bounded by bytes, not by time. The benchmarks' commands take nanoseconds. | A bound on time, which its author had begun. Then 33% and 0.03%; 92% and none, with a pause of 0.5 s; no takeover. |
 | **Three simultaneous drains waited for their whole 60 s, and then exited together,** in 1 of 11 tries. Without disks that erases the shard. | The primary permitted its successor to leave during the handover. That one could hand over only to a staying member, and no other could leave first. | It may hand over to one that waits to stop. `SuccessorThatMayLeaveHandsOverAlthoughAllMembersAreStopping` |
@@ -125,4 +125,4 @@ died together with the primary, the longest gap was 1.1 s, about etcd's default 
 
 A change that fails calls to silent servers landed next, so the check ran a third time, on ee4efbf. Two fault runs of 80 s had 60 and 57 faults, and 628,319 and 609,076 calls.
 `crpc-ledger` had 37 faults and 900,061 calls, and payments 22 faults and 19,600 transfers. None had a violation. The longest gap with an etcd member's death was 1.6 s.
-One cold start took 2 s, and one rolling restart had three gaps of 275 to 416 ms. The restarted replicas had several commands of 400 ms to apply again, which is the probable cause; it was not traced.
+One cold start took 2 s, and one rolling restart had three gaps of 275 to 416 ms. The restarted replicas had several commands of 400 ms to apply again, which was [reproduced and fixed](agreement-protocol.md#a-rolling-restart-during-a-replay) later.

@@ -124,11 +124,13 @@ class SeedRun {
            (primary->get_consensus().get_role() == ConsensusRole::kPrimary || member_count == 1);
   }
 
-  /// Whether the store has the record that the primary knows.
+  /// Whether the store has the record that the primary knows, and the primary trusts it.
   bool is_store_current() {
     const std::optional<std::size_t> primary = shard_.find_primary();
-    return primary &&
-           shard_.get_stored_record() == *shard_.get_process(*primary)->get_consensus().get_record();
+    if (!primary) return false;
+    const Consensus& consensus = shard_.get_process(*primary)->get_consensus();
+    return shard_.get_stored_record() == *consensus.get_record() &&
+           consensus.get_status().store_error.empty();
   }
 
   /// Returns false if a recovery has just started, and the faults should resume.
@@ -144,6 +146,10 @@ class SeedRun {
       const std::optional<ShardRecord> record = shard_.get_stored_record();
       if (!record) {
         shard_.get_store().create_cluster(kService, {shard_.get_written_records().back().addresses});
+      } else if (faults_->was_store_restored_offline() && !is_store_repaired_) {
+        // A late change of addresses may have landed on the restored record.
+        for (const Address& address : record->addresses) shard_.start_process(get_node_index(address));
+        is_store_repaired_ = recover_shard(*record);
       } else if (faults_->has_store_lost_data() && !is_store_repaired_ && !is_store_current()) {
         repair_store();
       } else if (!is_survivable(*record)) {
@@ -160,9 +166,8 @@ class SeedRun {
     throw Violation("liveness", "the shard is not healthy" + reasons);
   }
 
-  /// If a majority is alive, the primary or the best copy has every committed entry.
+  /// A majority is alive, so the primary or the best copy has every committed entry.
   void repair_store() {
-    if (faults_->was_store_restored_offline()) shard_.expect_lossy_recovery();
     Consensus* best = nullptr;
     visit_processes([&](SimulatedProcess& process) {
       Consensus& consensus = process.get_consensus();

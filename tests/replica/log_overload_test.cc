@@ -97,6 +97,51 @@ TEST_F(LongOperationTest, LongCommandsGetTheirResults) {
   EXPECT_EQ(get_replica(1).get_status().epoch, 1);
 }
 
+TEST_F(LongOperationTest, ARollingRestartWaitsForTheReplayOfLongCommands) {
+  options.replica.data_directory = "data";
+  start_shard();
+  // A replica answers between the long commands of its replay, and so becomes a member.
+  for (int round = 0; round < 3; ++round) {
+    for (int count = 0; count < 150; ++count) append_item("1");
+    EXPECT_EQ(append_item("400"), std::to_string(151 * (round + 1)));
+    simulation.run_for(1s);
+  }
+  Duration longest_latency{};
+  const auto call_until = [&](const std::function<bool()>& condition) {
+    for (int count = 0; !condition(); ++count) {
+      ASSERT_LT(count, 10'000);
+      const TimePoint start_time = simulation.get_time();
+      EXPECT_THAT(append_item("0"), ::testing::Not(HasSubstr("/")));
+      longest_latency = std::max(longest_latency, simulation.get_time() - start_time);
+      simulation.run_for(1ms);
+    }
+  };
+  for (const std::size_t index : {1, 2, 0, 1, 2, 0}) {
+    get_replica(index).start_drain();
+    call_until([&] { return get_replica(index).can_be_spared(); });
+    get_node(index).restart();
+    call_until([&] { return get_replica(index).is_ready(); });
+  }
+  EXPECT_LT(longest_latency / 1ms, options.replica.election_timeout / 1ms);
+}
+
+TEST_F(LongOperationTest, APrimaryHandsOverAlthoughItsBackupsNeverCatchUp) {
+  start_shard();
+  const auto offer_overload = [&](int millisecond_count) {
+    for (int count = 0; count < millisecond_count; ++count) {
+      start_call(session, kAppendMethod, "2");
+      simulation.run_for(1ms);
+    }
+  };
+  for (const std::size_t index : {1, 2}) {
+    get_node(index).consume_cpu_time(300ms, 1);
+    offer_overload(400);
+  }
+  get_replica(0).start_drain();
+  offer_overload(3000);
+  EXPECT_GT(get_replica(1).get_status().epoch, 1);
+}
+
 TEST_F(LongOperationTest, AHungPrimaryIsReplaced) {
   start_shard();
   start_call(open_plain_session(0), kListMethod, "60000");

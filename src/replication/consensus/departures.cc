@@ -56,7 +56,9 @@ const char* Departures::find_handover_obstacle(const PeerReplicator& peer) const
   if (report.leave_state > max_state) return "is stopping";
   if (std::ranges::count(membership_.get_record().addresses, peer.get_process().address) == 0)
     return "is being replaced";
-  if (!peer.is_current() || report.unapplied_bytes > process_.get_max_lag_bytes()) return "has not caught up";
+  if (!peer.is_current() || !peer.has_applied_backlog() ||
+      report.unapplied_bytes > process_.get_max_lag_bytes())
+    return "has not caught up";
   return nullptr;
 }
 
@@ -108,8 +110,10 @@ void Departures::choose_leaver() {
       const PeerReplicator* other_peer = peers_.find_by_id(other.id);
       if (other_peer == nullptr) return process_.log.get_durable_index() >= confirmation_index_;
       const BackupReport& report = other_peer->get_report();
+      // A member acknowledges nothing during a long command. The source of a snapshot runs none.
+      const bool is_prompt = other_peer->has_applied_backlog() || other.id == process_.copy_order.source_id;
       return other_peer == peer ||
-             (report.round >= confirmation_round_ && report.match_index >= confirmation_index_);
+             (is_prompt && report.round >= confirmation_round_ && report.match_index >= confirmation_index_);
     });
     if (is_confirmed) leaver_id_ = candidate.id;
     return;

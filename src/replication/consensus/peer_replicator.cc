@@ -43,6 +43,8 @@ bool PeerReplicator::handle_report(const Member& sender, BackupReport report) {
     if (peer_.id != 0 && report.round <= report_.round) return false;
     *this = PeerReplicator(*process_, peer_.address);
     peer_ = sender;
+    backlog_index_ = log.get_commit_index();
+    backlog_time_ = process_->now;
   } else if (report.sequence <= report_.sequence) {
     return false;
   }
@@ -51,6 +53,7 @@ bool PeerReplicator::handle_report(const Member& sender, BackupReport report) {
   report_ = std::move(report);
   response_time_ = process_->now;
   unanswered_heartbeat_count_ = 0;
+  measure_backlog();
   if (report_.is_matched) {
     common_index_ = report_.received_index;
   } else {
@@ -112,6 +115,21 @@ void PeerReplicator::handle_tick() {
   ++rewind_count_;
   rewind_time_ = process_->now;
   rewind_pipeline();
+}
+
+void PeerReplicator::measure_backlog() {
+  const Duration timeout = process_->options.election_timeout;
+  const Duration duration = process_->now - backlog_time_;
+  if (report_.applied_index < backlog_index_) {
+    if (duration > timeout + 2 * backlog_duration_.value_or(Duration(0))) has_applied_backlog_ = false;
+    return;
+  }
+  // Under an overload the backlog stops shrinking, and waiting gains nothing.
+  const bool is_steady = backlog_duration_ > timeout && duration > *backlog_duration_ * 3 / 4;
+  has_applied_backlog_ = duration <= timeout || is_steady || report_.applied_index >= report_.commit_index;
+  backlog_index_ = report_.commit_index;
+  backlog_time_ = process_->now;
+  backlog_duration_ = duration;
 }
 
 bool PeerReplicator::has_window() const {

@@ -28,6 +28,9 @@ class PeerReplicator {
   bool needs_snapshot() const;
   /// Whether it responds, has its state, and lacks few committed entries.
   bool is_current() const;
+  /// False while it works off a backlog of committed entries, as after a restart. Their bytes do not tell how
+  /// long that takes.
+  bool has_applied_backlog() const { return has_applied_backlog_; }
   /// The entries after the result should be retained for it.
   LogIndex get_retention_index() const;
 
@@ -48,6 +51,7 @@ class PeerReplicator {
     std::uint64_t bytes = 0;
   };
 
+  void measure_backlog();
   bool has_window() const;
   void record_sent_message(LogIndex last_index);
   void rewind_pipeline();
@@ -68,6 +72,11 @@ class PeerReplicator {
   int rewind_count_ = 0;
   std::uint64_t sent_round_ = 0;
   int unanswered_heartbeat_count_ = 0;
+  /// What was committed at `backlog_time_`, and how long the peer took to apply the previous such index.
+  LogIndex backlog_index_ = 0;
+  RunTime backlog_time_{};
+  std::optional<Duration> backlog_duration_;
+  bool has_applied_backlog_ = false;
 };
 
 }  // namespace crpc::replication::detail::agreement
