@@ -13,6 +13,9 @@ target_link_libraries(chaos_auditor PUBLIC chaos_common OpenSSL::Crypto ISAL::IS
 add_executable(chaos-relay relay/main.cc relay/relay.cc)
 target_link_libraries(chaos-relay PRIVATE chaos_auditor)
 
+add_executable(chaos-tap relay/tap_main.cc)
+target_link_libraries(chaos-tap PRIVATE chaos_auditor)
+
 file(GLOB checker_sources CONFIGURE_DEPENDS checker/*.cc)
 add_executable(chaos-checker ${checker_sources})
 target_link_libraries(chaos-checker PRIVATE chaos_common)

@@ -329,9 +329,11 @@ class ShardTest(RecordTestCase):
         self.resolutions = [Row(3, "ok", "executed", 0, 200, delta=-2, balance=10_003),
                             Row(4, "cancelled", "not_executed"), Row(5, "cancelled", "not_executed")]
         self.digests = [11, 11, 11]
+        self.wire_findings: dict[str, Any] = {"violations": {}, "examples": {}, "counts": {}, "maxima": {}}
 
     def check_record(self) -> dict[str, Any]:
-        manifest = {"clients": ["."], "shards": [{"balance_digests": self.digests}]}
+        manifest = {"clients": ["."], "shards": [{"balance_digests": self.digests}],
+                    "wire_findings": self.wire_findings}
         (self.directory / "manifest.json").write_text(json.dumps(manifest))
         return run_checker("check-shards", self.directory)
 
@@ -346,6 +348,10 @@ class ShardTest(RecordTestCase):
     def test_reports_stale_lookup(self) -> None:
         self.history[6].balance = 10_005
         self.assert_violations("wrong_balance")
+
+    def test_reports_finding_of_the_wire_audit(self) -> None:
+        self.wire_findings["violations"] = {"early_watermark": 1}
+        self.assert_violations("early_watermark")
 
     def test_reports_different_replica(self) -> None:
         self.digests[2] += 1

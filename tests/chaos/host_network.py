@@ -66,7 +66,9 @@ class HostNetwork:
 
     def _configure_host(self, host: str) -> None:
         self._run_script(host, f"ip link set lo up; ip address add {self.get_ip(host)}/24 dev eth0; "
-                               f"ip link set eth0 up; {FILTER_TABLE}")
+                               f"ip link set eth0 up; {FILTER_TABLE}; "
+                               # chaos-tap needs single datagrams.
+                               "ethtool -K eth0 tx-udp-segmentation off")
 
     def _run_script(self, host: str, script: str) -> None:
         result = subprocess.run([*self.get_command_prefix(host), "sh", "-ec", script], env=ENVIRONMENT,

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import secrets
 import shutil
 import signal
@@ -73,6 +74,7 @@ class ShardCluster(Cluster):
     def __init__(self, settings: Settings, record_directory: Path, options: frozenset[str]) -> None:
         super().__init__(settings, record_directory, options)
         self._network = HostNetwork()
+        self._tap: subprocess.Popen[str] | None = None
         self._replicas: dict[str, Replica] = {}
         self._clients: dict[str, LedgerClient] = {}
         self._store = f"file:{record_directory / 'store'}"
@@ -85,6 +87,7 @@ class ShardCluster(Cluster):
         self._key_path.write_text(secrets.token_hex(32))
         for name in REPLICAS:
             self._network.add_host(name)
+        self._start_tap()
         if "etcd" in self._options:
             self._start_etcd()
         shard_flags = [f"--shard={','.join(map(self._get_address, shard))}" for shard in SHARDS]
@@ -166,12 +169,28 @@ class ShardCluster(Cluster):
         for replica in self._replicas.values():
             if "Sanitizer" in (output := replica.read_output()):
                 raise ClusterError(f"{replica.name} has a sanitizer report:\n{output[-8000:]}")
-        return {"clients": [name for client in self._clients.values() for name in client.incarnations],
+        assert self._tap
+        if not (wire_findings := self._tap.communicate()[0]):
+            raise ClusterError(f"chaos-tap exited with {self._tap.returncode}")
+        return {"wire_findings": json.loads(wire_findings),
+                "clients": [name for client in self._clients.values() for name in client.incarnations],
                 "shards": [{"balance_digests": self._collect_digests(shard)} for shard in SHARDS]}
 
     def close(self) -> None:
         super().close()
+        if self._tap:
+            self._tap.kill()
+            self._tap.wait()
         self._network.close()
+
+    def _start_tap(self) -> None:
+        key_log_path = os.environ["CRPC_KEY_LOG_FILE"] = str(self._record_directory / "traffic.keys")
+        self._tap = subprocess.Popen(
+            [*self._network.get_command_prefix(HUB), str(self._settings.binary_directory / "chaos-tap"),
+             "--interface=eth0", f"--port={PORT}", f"--key-log-file={key_log_path}"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        if not (self._tap.stdout and self._tap.stdout.readline()):
+            raise ClusterError(f"chaos-tap exited with {self._tap.wait()}")
 
     def _collect_digests(self, shard: list[str]) -> list[int]:
         """Waits for the backups, which learn of the last commit after the clients have."""

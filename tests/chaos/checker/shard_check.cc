@@ -63,6 +63,7 @@ Findings check_shard_record(const Path& directory) {
   Findings findings;
   const auto manifest = nlohmann::json::parse(MappedFile(directory / "manifest.json").get_text());
   std::vector<ShardEvents> shards(manifest.at("shards").size());
+  findings.merge_from(manifest.at("wire_findings"));
   std::uint64_t client_digest = 0;
   for (const std::string name : manifest.at("clients")) {
     const ClientHistory history = check_client_history(directory / name, findings);
