@@ -470,6 +470,8 @@ void ClientConnection::abort_connection(const CallError& error, TimePoint now) {
 }
 
 void ClientConnection::close_immediately(const CallError& error, TimePoint now) {
+  // Its watermark has passed calls without an answer, so it must send nothing more.
+  if (state_ == State::kClosed) return;
   for (int count = 0; link_ && count < kFinalCloseCount; ++count) link_->send_close(now);
   abort_connection(error, now);
 }
