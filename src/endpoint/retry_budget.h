@@ -44,7 +44,10 @@ class RetryBudgetTable {
   std::shared_ptr<RetryBudget> share_budget(const ServerName& server, double ratio, std::uint32_t burst) {
     const std::scoped_lock lock(mutex_);
     if (budgets_.size() > 2 * retained_count_) {
-      std::erase_if(budgets_, [](const auto& entry) { return entry.second.is_erasable(); });
+      const bool is_over_limit = budgets_.size() > kMaxRetainedCount;
+      std::erase_if(budgets_, [&](const auto& entry) {
+        return entry.second.is_erasable() || (is_over_limit && entry.second.budget.use_count() == 1);
+      });
       retained_count_ = budgets_.size();
     }
     Entry& entry = budgets_[{server.to_string(), ratio, burst}];
@@ -57,6 +60,9 @@ class RetryBudgetTable {
   }
 
  private:
+  /// A larger table drops every budget that has no session.
+  static constexpr std::size_t kMaxRetainedCount = 1024;
+
   struct Entry {
     /// No later name equals a destroyed MutableServerName.
     bool is_erasable() const {

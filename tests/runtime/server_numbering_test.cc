@@ -23,5 +23,18 @@ TEST(ServerNumberingTest, ForgetsOnlyDestroyedMutableNames) {
   check_first_numbers();
 }
 
+TEST(ServerNumberingTest, KeepsNoEntryForEachOfManyAddresses) {
+  detail::ServerNumbering numbering;
+  Address address = Address::resolve("127.0.0.1:1");
+  std::array<int, 4> counts_by_thread{};
+  for (; address.port <= 40'000; ++address.port) {
+    const std::size_t number = numbering.assign_number(address, 0);
+    ASSERT_EQ(numbering.assign_number(address, 0), number);
+    ++counts_by_thread[number % counts_by_thread.size()];
+  }
+  EXPECT_EQ(numbering.get_entry_count(), 1024U);
+  for (const int count : counts_by_thread) EXPECT_NEAR(count, 10'000, 500);
+}
+
 }  // namespace
 }  // namespace crpc::test
