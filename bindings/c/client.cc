@@ -1,6 +1,7 @@
 // Errors, credentials, clients and sessions of the C API.
 
 #include <cstring>
+#include <set>
 
 #include "handles.h"
 
@@ -9,6 +10,13 @@ using crpc::c::create_handle;
 using crpc::c::require_argument;
 
 namespace {
+
+/// A RetryOptions::is_idempotent that can be extended.
+struct MethodSet {
+  bool operator()(crpc::MethodId method) const { return methods.contains(method); }
+
+  std::set<crpc::MethodId> methods;
+};
 
 crpc_error out_of_memory_error{"out of memory"};
 
@@ -173,6 +181,11 @@ void crpc_session_options_set_pin_incarnation(crpc_session_options* options, boo
   options->value.pin_incarnation = pin_incarnation;
 }
 
+void crpc_session_options_set_balanced(crpc_session_options* options, bool is_balanced) {
+  options->value.balancing_policy =
+      is_balanced ? crpc::BalancingPolicy::kFewestOutstanding : crpc::BalancingPolicy::kOrdered;
+}
+
 crpc_error* crpc_session_options_set_service_name(crpc_session_options* options, const char* service_name) {
   return catch_errors([&] {
     require_argument(options, "options")->value.service_name = require_argument(service_name, "service_name");
@@ -244,6 +257,14 @@ void crpc_retry_options_set_budget(crpc_retry_options* options, double budget_ra
 void crpc_retry_options_set_resolution_timeout_ns(crpc_retry_options* options,
                                                   int64_t resolution_timeout_ns) {
   options->value.resolution_timeout = crpc::Duration(resolution_timeout_ns);
+}
+
+crpc_error* crpc_retry_options_add_idempotent_method(crpc_retry_options* options, uint64_t method) {
+  return catch_errors([&] {
+    crpc::MethodPredicate& predicate = require_argument(options, "options")->value.is_idempotent;
+    if (predicate == nullptr) predicate = MethodSet();
+    predicate.target<MethodSet>()->methods.insert(method);
+  });
 }
 
 void crpc_retry_options_destroy(crpc_retry_options* options) { delete options; }

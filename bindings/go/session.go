@@ -21,6 +21,9 @@ type SessionOptions struct {
 	MaxQueuedCalls uint32
 	// PinIncarnation makes every call fail once the server has restarted.
 	PinIncarnation bool
+	// IsBalanced sends each call to the address with the fewest outstanding calls. Otherwise the addresses are in
+	// order of preference. A pinned or sharded session cannot be balanced.
+	IsBalanced bool
 }
 
 // A Session makes unordered calls to one server or shard.
@@ -32,15 +35,22 @@ type Session struct {
 }
 
 // OpenSession returns a session to server, such as "10.0.0.1:7400" or "host:7400". The first call connects.
+// A host name that does not resolve counts as a server that is down.
 func (client *Client) OpenSession(server string, options SessionOptions) (*Session, error) {
+	return client.openSession(options, func(client *C.crpc_client, options *C.crpc_session_options, handle **C.crpc_session) error {
+		return withCString(server, func(text *C.char) *C.crpc_error {
+			return C.crpc_client_open_session(client, text, options, handle)
+		})
+	})
+}
+
+func (client *Client) openSession(options SessionOptions, open func(*C.crpc_client, *C.crpc_session_options, **C.crpc_session) error) (*Session, error) {
 	if options.ServiceName == "" && !options.IsUnnamed {
 		return nil, errors.New("crpc: a session needs the ServiceName of its server, or IsUnnamed to accept any server")
 	}
 	var handle *C.crpc_session
 	err := client.withSessionOptions(options, func(client *C.crpc_client, options *C.crpc_session_options) error {
-		return withCString(server, func(text *C.char) *C.crpc_error {
-			return C.crpc_client_open_session(client, text, options, &handle)
-		})
+		return open(client, options, &handle)
 	})
 	if err != nil {
 		return nil, err
@@ -69,7 +79,10 @@ type RetryOptions struct {
 
 // WithRetries returns a session that submits its calls to session, and repeats one only if it was NotExecuted
 // for a transient reason. A nil options selects the defaults. The sessions of shards already retry.
-func (session *Session) WithRetries(options *RetryOptions) (*Session, error) {
+//
+// The calls of idempotentMethods are also repeated if the connection ends while their outcome is Unknown, so
+// they can run twice.
+func (session *Session) WithRetries(options *RetryOptions, idempotentMethods ...Method) (*Session, error) {
 	var native *C.crpc_retry_options
 	if err := takeError(C.crpc_retry_options_create(&native)); err != nil {
 		return nil, err
@@ -80,6 +93,11 @@ func (session *Session) WithRetries(options *RetryOptions) (*Session, error) {
 		C.crpc_retry_options_set_backoff_ns(native, C.int64_t(options.InitialBackoff), C.int64_t(options.MaxBackoff))
 		C.crpc_retry_options_set_budget(native, C.double(options.BudgetRatio), C.uint32_t(options.BudgetBurst))
 		C.crpc_retry_options_set_resolution_timeout_ns(native, C.int64_t(options.ResolutionTimeout))
+	}
+	for _, method := range idempotentMethods {
+		if err := takeError(C.crpc_retry_options_add_idempotent_method(native, C.uint64_t(method))); err != nil {
+			return nil, err
+		}
 	}
 	var handle *C.crpc_session
 	defer session.keepAlive()
@@ -104,6 +122,7 @@ func (client *Client) withSessionOptions(options SessionOptions, open func(*C.cr
 	C.crpc_session_options_set_slot_count(native, C.uint32_t(options.SlotCount))
 	C.crpc_session_options_set_credit_count(native, C.uint32_t(options.CreditCount))
 	C.crpc_session_options_set_pin_incarnation(native, C.bool(options.PinIncarnation))
+	C.crpc_session_options_set_balanced(native, C.bool(options.IsBalanced))
 	if options.MaxQueuedCalls != 0 {
 		C.crpc_session_options_set_max_queued_calls(native, C.uint32_t(options.MaxQueuedCalls))
 	}

@@ -77,6 +77,14 @@ inline TimePoint compute_deadline(const CallOptions& options, TimePoint submit_t
 
 }  // namespace detail
 
+/// How a session chooses among the addresses of its ServerName. Both policies avoid a server that is down or
+/// fails most calls.
+enum class BalancingPolicy : std::uint8_t {
+  kOrdered = 0,  ///< One address at a time, in order of preference.
+  kFewestOutstanding =
+      1,  ///< For equal servers: each call goes to the one with the fewest outstanding calls.
+};
+
 struct SessionOptions {
   /// Calls in flight: 1 to 4,096. A lower limit of the server applies instead. Zero selects 32, plus one for
   /// each call that the server has deferred, up to 1,024; a gateway's calls to a stalled backend then block
@@ -97,6 +105,9 @@ struct SessionOptions {
   /// Sessions to one server share their connections only if this is equal. A further value gives independent
   /// congestion control and, in a Client, the next thread, but smaller batches.
   std::uint32_t connection_index = 0;
+  /// The slots, credits and queue limit apply to each address. A stream is never balanced, and a pinned or
+  /// sharded session needs kOrdered.
+  BalancingPolicy balancing_policy = BalancingPolicy::kOrdered;
 };
 
 /// The default options of a session that accepts any server; see ServiceName::make_unnamed.

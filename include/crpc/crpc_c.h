@@ -165,6 +165,9 @@ void crpc_session_options_set_slot_count(crpc_session_options* options, uint32_t
 void crpc_session_options_set_credit_count(crpc_session_options* options, uint32_t credit_count);
 void crpc_session_options_set_max_queued_calls(crpc_session_options* options, uint32_t max_queued_calls);
 void crpc_session_options_set_pin_incarnation(crpc_session_options* options, bool pin_incarnation);
+/* With `is_balanced`, each call goes to the address with the fewest outstanding calls. Otherwise the
+ * addresses are in order of preference. A pinned or sharded session cannot be balanced. */
+void crpc_session_options_set_balanced(crpc_session_options* options, bool is_balanced);
 /* A session needs one of the next two. Calls to a server that states another name than `service_name`
  * complete with CRPC_STATUS_WRONG_SERVICE. An unnamed session calls whichever server has its address. */
 CRPC_NODISCARD crpc_error* crpc_session_options_set_service_name(crpc_session_options* options,
@@ -173,6 +176,7 @@ void crpc_session_options_set_unnamed(crpc_session_options* options);
 void crpc_session_options_destroy(crpc_session_options* options);
 
 /* `server` is "10.0.0.1:7400", "[::1]:7400" or "host:7400". The first call establishes the connection.
+ * A host name that does not resolve counts as a server that is down.
  * `options` must have a service name, or be set to unnamed. */
 CRPC_NODISCARD crpc_error* crpc_client_open_session(crpc_client* client, const char* server,
                                                     const crpc_session_options* options,
@@ -231,6 +235,10 @@ void crpc_retry_options_set_backoff_ns(crpc_retry_options* options, int64_t init
                                        int64_t max_backoff_ns);
 void crpc_retry_options_set_budget(crpc_retry_options* options, double budget_ratio, uint32_t budget_burst);
 void crpc_retry_options_set_resolution_timeout_ns(crpc_retry_options* options, int64_t resolution_timeout_ns);
+/* Marks a method whose second execution is harmless. Its calls are also repeated if the connection ends while
+ * the outcome is unknown. `method` is a number, or the result of crpc_derive_method_id. */
+CRPC_NODISCARD crpc_error* crpc_retry_options_add_idempotent_method(crpc_retry_options* options,
+                                                                    uint64_t method);
 void crpc_retry_options_destroy(crpc_retry_options* options);
 
 /* Makes a session that submits its calls to `session`, and repeats one only after CRPC_EXECUTION_NOT_EXECUTED

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "crpc/session.h"
 
 namespace crpc {
 
-using MethodPredicate = bool (*)(MethodId method);
+using MethodPredicate = std::function<bool(MethodId method)>;
 
 struct RetryOptions {
   /// Attempts of one call, the first included: at least 1.
@@ -34,8 +35,8 @@ void validate_options(const RetryOptions& options);
 
 /// Returns a session that submits its calls to `session`, and repeats one only after Execution::kNotExecuted
 /// with a transient status. So the handler still runs at most once, unless `is_idempotent` allows more.
-/// All attempts share the call's deadline. After a redirect, that call and later ones go to the new address,
-/// unless `session` is pinned.
+/// All attempts share the call's deadline, and a retry prefers another address. After a redirect, that call
+/// and later ones go to the new address, unless `session` is pinned.
 ///
 /// A call completes with the result of its last attempt or, if that is unknown, with its resolution: at the
 /// latest `resolution_timeout` after the deadline. Cancelling or closing ends the backoff and that wait.

@@ -12,8 +12,8 @@ namespace detail {
 class NameState;
 }  // namespace detail
 
-/// What a session dials: an address, a list of addresses, or a host name with its current addresses. A
-/// session uses one of them at a time, and tries the others while that one does not answer.
+/// What a session dials: an address, a list of addresses, or a host name with its current addresses.
+/// SessionOptions::balancing_policy chooses among them.
 ///
 /// Thread-safe. Copies share the results of the resolver, so many sessions need only one lookup.
 class ServerName {
@@ -22,11 +22,14 @@ class ServerName {
   /// `addresses` is in order of preference: sessions return to an earlier address when it answers again.
   /// Throws Error if it is empty.
   explicit ServerName(std::vector<Address> addresses);
-  /// Accepts what Address::resolve_all does, and blocks likewise. Throws Error.
+  /// Accepts what Address::resolve_all does, and blocks likewise. Throws Error if `text` is malformed. A host
+  /// name that does not resolve counts as a server that is down, until a later lookup succeeds.
   static ServerName resolve(std::string_view text);
 
-  /// Returns the latest addresses, of which there is at least one.
+  /// Returns the latest addresses, or none if the host name has never resolved.
   std::vector<Address> get_addresses() const;
+  /// Returns why the name has no address, or an empty string if it has one.
+  std::string get_lookup_error() const;
   /// Resolves a host name again on a background thread, unless a lookup is running or has just ended. If the
   /// lookup fails, the addresses stay.
   void start_refresh() const;

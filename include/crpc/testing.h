@@ -201,7 +201,7 @@ class Simulation {
   void set_dns_record(const std::string& name, std::vector<Address> addresses);
   /// Sets the duration of later lookups, at first 1 ms. A lookup returns the record as of its start.
   void set_dns_latency(Duration latency);
-  /// As ServerName::resolve, with the records of this simulation. Throws Error if `name` has none.
+  /// As ServerName::resolve, with the records of this simulation.
   ServerName resolve_name(const std::string& name);
 
   /// `filter` sees each datagram as it is sent, before any fault. An empty filter forwards everything.

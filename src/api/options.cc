@@ -45,6 +45,9 @@ void validate_options(const SessionOptions& options) {
                 detail::kMaxCreditCount);
   }
   check_range("max_queued_calls", options.max_queued_calls, 1, 1U << 30);
+  check_range("balancing_policy", static_cast<unsigned>(options.balancing_policy), 0, 1);
+  if (options.pin_incarnation && options.balancing_policy != BalancingPolicy::kOrdered)
+    throw Error("pin_incarnation binds a session to one server, so its balancing_policy must be ordered");
   if (options.service_name.is_missing()) {
     throw Error(
         "the session's service_name is missing: set it to the service_name of the server, or choose "

@@ -56,6 +56,7 @@ class CoreContext {
 
   /// Sends `message` with its tag under the key that its ControlHeader names.
   void send_control(const LocalAddress& source, const Address& destination, ByteView message) {
+    if (destination.port == 0) return;  // The route of a name without addresses.
     writer.write_control(source, destination, message,
                          key_ring.compute_tag(read_layout<ControlHeader>(message)->key_id, message));
   }

@@ -24,6 +24,9 @@ class EndpointSession final : public ClientSession, public ListHook<EndpointSess
 
   void detach_from_loop() { endpoint = nullptr; }
 
+  std::shared_ptr<ClientSession> create_sibling() const override {
+    return std::make_shared<EndpointSession>(*get_owner(), loop_handle_);
+  }
   CallId submit_call(const Submission& submission, const CallOptions& options,
                      CallCallback&& callback) override;
   CallResult call_blocking(const Submission& submission, const CallOptions& options) override;

@@ -71,7 +71,7 @@ Session Client::open_session(const ServerName& server, const SessionOptions& opt
   validate_options(options);
   // The endpoint thread opens the session later, where an exception could not reach the caller.
   const std::vector<Address> addresses = server.get_addresses();
-  if (std::all_of(addresses.begin(), addresses.end(), [this](const Address& address) {
+  if (!addresses.empty() && std::all_of(addresses.begin(), addresses.end(), [this](const Address& address) {
         return address.port == 0 || (state_->is_ipv4_only && !address.is_ipv4());
       })) {
     throw Error(fmt::format(

@@ -66,9 +66,13 @@ struct alignas(64) RetriedCall {
   }
 
   Submission make_submission() const {
-    if (!large_request.empty()) return {method, large_request.get_view(), &large_request, 0, {}, stream_role};
-    return {method,     ByteView(bytes).subspan(options.metadata.get_bytes().size()), nullptr, 0, {},
-            stream_role};
+    const bool is_large = !large_request.empty();
+    return {.method = method,
+            .request = is_large ? large_request.get_view()
+                                : ByteView(bytes).subspan(options.metadata.get_bytes().size()),
+            .storage = is_large ? &large_request : nullptr,
+            .stream_role = stream_role,
+            .is_retry = attempt_count > 1};
   }
 
   /// Overlaps the cache misses of a completion, on the lines that the submitting thread wrote.

@@ -200,7 +200,9 @@ CallAwaitable StreamSender::start_call(const StreamChunk& chunk, Duration timeou
                             .priority = has_messages ? priority_ : Priority::kHigh,
                             .metadata = metadata,
                             .wait_for_ready = true};
-  return session_.call(method_, chunk.bytes, options, stop_token);
+  CallAwaitable call = session_.call(method_, chunk.bytes, options, stop_token);
+  call.stream_role_ = StreamRole::kControl;
+  return call;
 }
 
 // If the application's session is a retrying one, it would await the resolution beyond `timeout`.

@@ -123,8 +123,9 @@ void Simulation::set_dns_latency(Duration latency) {
 
 ServerName Simulation::resolve_name(const std::string& name) {
   const std::vector<Address>& addresses = state_->resolver->records[name];
-  if (addresses.empty()) throw Error("the simulation has no DNS record for \"" + name + "\"");
-  return detail::NameState::make_name(std::make_shared<detail::NameState>(name, addresses, state_->resolver));
+  const auto state = std::make_shared<detail::NameState>(name, addresses, state_->resolver);
+  state->lookup_error = "the simulation has no DNS record for \"" + name + "\"";
+  return detail::NameState::make_name(state);
 }
 
 void Simulation::set_send_filter(DatagramFilter filter) {

@@ -5,11 +5,13 @@
 #include <netdb.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cerrno>
 #include <memory>
 #include <system_error>
 
 #include "crpc/types.h"
+#include "transport/lookup_error.h"
 #include "transport/route_lookup.h"
 #include "transport/socket_address.h"
 #include "transport/text_parsing.h"
@@ -30,6 +32,12 @@ void validate_plain_host(std::string_view text, const std::string& host) {
   if (host.find_first_of(":[]") != std::string::npos) {
     throw_invalid_address(text, "an IPv6 address needs brackets, such as [::1]:7400");
   }
+  const auto is_illegal = [](unsigned char character) {
+    return character < 0x80 && std::isalnum(character) == 0 && character != '.' && character != '-' &&
+           character != '_';
+  };
+  if (std::ranges::any_of(host, is_illegal) || host.starts_with('.') || host.find("..") != std::string::npos)
+    throw_invalid_address(text, "a host name has labels of letters, digits, '-' and '_', separated by dots");
   in_addr parsed{};
   const bool is_numeric = host.find_first_not_of("0123456789.") == std::string::npos;
   if (is_numeric && inet_pton(AF_INET, host.c_str(), &parsed) != 1) {
@@ -53,7 +61,7 @@ std::vector<Address> resolve_host(std::string_view text, std::string host) {
     if (is_bracketed) throw_invalid_address(text, "the brackets do not contain a valid IPv6 address");
     const std::string cause =
         code == EAI_SYSTEM ? std::generic_category().message(errno) : gai_strerror(code);
-    throw Error(fmt::format("cannot resolve the host of \"{}\": {}", text, cause));
+    throw detail::LookupError(fmt::format("cannot resolve the host of \"{}\": {}", text, cause));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(results, freeaddrinfo);
 

@@ -9,6 +9,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "core/path/name_state.h"
+#include "transport/lookup_error.h"
 #include "transport/text_parsing.h"
 #include "util/ip_address.h"
 #include "util/start_thread.h"
@@ -91,17 +92,32 @@ ServerName::ServerName(std::vector<Address> addresses) {
 }
 
 ServerName ServerName::resolve(std::string_view text) {
-  std::vector<Address> addresses = Address::resolve_all(text);
   text = detail::strip_whitespace(text);
+  std::vector<Address> addresses;
+  std::string lookup_error;
+  try {
+    addresses = Address::resolve_all(text);
+  } catch (const detail::LookupError& error) {
+    // open_session has no address in which it could check the port.
+    if (detail::parse_number<std::uint16_t>(text.substr(text.rfind(':') + 1)) == 0)
+      throw Error(fmt::format("the server address {} needs a port from 1 to 65535", text));
+    lookup_error = error.what();
+  }
   if (detail::is_ip_literal(text)) return addresses.front();
   prevent_module_unloading();
-  return ServerName(std::make_shared<detail::NameState>(
+  const auto state = std::make_shared<detail::NameState>(
       boost::algorithm::to_lower_copy(std::string(text), std::locale::classic()), std::move(addresses),
-      std::make_shared<SystemResolver>()));
+      std::make_shared<SystemResolver>());
+  state->lookup_error = std::move(lookup_error);
+  return ServerName(state);
 }
 
 std::vector<Address> ServerName::get_addresses() const {
   return state_ ? state_->get_addresses() : std::vector{address_};
+}
+
+std::string ServerName::get_lookup_error() const {
+  return get_addresses().empty() ? state_->lookup_error : std::string();
 }
 
 void ServerName::start_refresh() const {

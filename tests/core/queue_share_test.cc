@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "core/simulation_fixture.h"
 
 namespace crpc::test {
@@ -101,42 +99,35 @@ TEST_P(ReturnedCallReserveTest, ReserveCountsReturnedCalls) {
   EXPECT_EQ(get_client_statistics().queued_calls, 24U);  // Eight ninths of 27.
 }
 
-using KnownIssueQueueShareTest = QueueShareTest;
-
-TEST_F(KnownIssueQueueShareTest, ReturnedCallsCountAgainstOtherServers) {
+TEST_F(QueueShareTest, ReturnedCallsCountAgainstOtherServers) {
   expect_space_after_connection_loss({.max_queued_calls = 20});
   ASSERT_THAT(submit_call(kEcho, large_request).completions, IsEmpty());
-  const std::uint64_t queued_count = get_client_statistics().queued_calls;
-  EXPECT_LE(queued_count, 20U + 16U);  // Large requests have 16 slots.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued_count, 20U), "queued_count");
+  EXPECT_LE(get_client_statistics().queued_calls, 20U);
 }
 
-TEST_F(KnownIssueQueueShareTest, ReturnedBytesCountAgainstOtherServers) {
+TEST_F(QueueShareTest, ReturnedBytesCountAgainstOtherServers) {
   expect_space_after_connection_loss({.max_queued_bytes = 2'000'000});
   ASSERT_THAT(submit_call(kEcho, large_request).completions, IsEmpty());
-  const std::uint64_t queued_bytes = get_client_statistics().queued_bytes;
-  EXPECT_LE(queued_bytes, 2'000'000U + 16 * large_request.size());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued_bytes, 2'000'000U), "queued_bytes");
+  EXPECT_LE(get_client_statistics().queued_bytes, 2'000'000U);
 }
 
-TEST_F(QueueShareTest, ReclaimCountsNoCallOfALostConnection) {
-  start_nodes({}, {.limits = {.max_queued_calls = 18}});
-  lose_connection_with_full_queue();
-  const std::uint64_t queued_count = get_client_statistics().queued_calls;
-  ASSERT_GT(queued_count, 18U);
-  session = client->open_session(add_server());
-  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
-  EXPECT_EQ(get_client_statistics().queued_calls, queued_count - 2);
-}
-
-TEST_F(QueueShareTest, ReclaimSparesReturnedCallsWithTheLatestDeadlines) {
+TEST_F(QueueShareTest, ReturnedCallsDisplaceTheNewestCalls) {
   start_nodes({}, {.limits = {.max_queued_calls = 18}});
   lose_connection_with_full_queue(/*timeout_decrement=*/1s);
-  session = client->open_session(add_server());
-  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  EXPECT_EQ(get_client_statistics().queued_calls, 18U);
   for (std::size_t index = 1; index <= 16; ++index) {
     for (const CallResult& result : calls[index].completions) EXPECT_EQ(result.status, Status::kSessionReset);
   }
+  EXPECT_THAT(calls[34].completions, ElementsAre(match_refusal(Status::kQueueFull, "has returned calls")));
+}
+
+TEST_F(QueueShareTest, ReclaimAfterALostConnectionFailsOnlyTheCallsBeyondTheShare) {
+  start_nodes({}, {.limits = {.max_queued_calls = 18}});
+  lose_connection_with_full_queue();
+  ASSERT_EQ(get_client_statistics().queued_calls, 18U);
+  session = client->open_session(add_server());
+  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  EXPECT_EQ(get_client_statistics().queued_calls, 16U);
 }
 
 TEST_F(QueueShareTest, OversizedRequestBlocksNoCallWithoutQueuedBytes) {

@@ -23,34 +23,23 @@ QueueChecker::QueuedCalls QueueChecker::list_queued_calls() const {
   for (const std::uint64_t peer_id : client.machine->peer_ids) {
     const detail::Peer* peer = pool.find_peer(peer_id);
     if (peer == nullptr) continue;
-    // Only calls that have held a slot can exceed the limit.
-    std::size_t max_call_count = calls.size() + limits_.max_queued_calls;
     for (const auto& session : peer->sessions) {
       if (!session) continue;
-      max_call_count += session->max_slots;
       for (detail::CallList* queue : {&session->queue, &session->large_queue}) {
         for (const detail::Call& call : *queue) {
-          calls.push_back(
-              {peer_id, session->index, call.id, call.request_bytes, call.deadline, call.is_returned});
+          calls.push_back({peer_id, session->index, call.id, call.request_bytes, call.deadline});
           byte_count += call.request_bytes;
         }
       }
     }
-    cluster_.require(calls.size() <= max_call_count, "limit",
-                     "the calls to peer {} exceed max_queued_calls by more than their slots", peer_id);
   }
+  cluster_.require(calls.size() <= limits_.max_queued_calls, "limit",
+                   "{} queued calls exceed max_queued_calls", calls.size());
   const Statistics& statistics = client.endpoint->get_statistics();
   cluster_.require(statistics.queued_calls == calls.size() && statistics.queued_bytes == byte_count, "limit",
                    "queued_calls or queued_bytes differs from the {} queued calls with {} bytes",
                    calls.size(), byte_count);
   if (!std::ranges::is_sorted(calls)) std::ranges::sort(calls);
-  return calls;
-}
-
-QueueChecker::QueuedCalls QueueChecker::omit_returned_calls_of_others(QueuedCalls calls) const {
-  std::erase_if(calls, [this](const QueuedCall& call) {
-    return call.is_returned && call.peer_id != call_.session->peer_id;
-  });
   return calls;
 }
 
@@ -77,17 +66,15 @@ bool QueueChecker::has_capacity(const QueuedCalls& calls, bool needs_reserve) co
 void QueueChecker::check_eviction(const QueuedCalls& evicted_calls,
                                   const QueuedCalls& remaining_calls) const {
   const std::uint64_t peer_id = evicted_calls.front().peer_id;
-  cluster_.require(!has_capacity(omit_returned_calls_of_others(previous_calls_), /*needs_reserve=*/true),
-                   "limit", "call {} evicted calls although the queue had capacity", call_.index);
-  cluster_.require(peer_id != call_.session->peer_id && peer_id == evicted_calls.back().peer_id &&
-                       std::ranges::none_of(evicted_calls, &QueuedCall::is_returned),
-                   "limit", "call {} evicted returned calls, or calls of its own or of several servers",
-                   call_.index);
+  cluster_.require(!has_capacity(previous_calls_, /*needs_reserve=*/true), "limit",
+                   "call {} evicted calls although the queue had capacity", call_.index);
+  cluster_.require(peer_id != call_.session->peer_id && peer_id == evicted_calls.back().peer_id, "limit",
+                   "call {} evicted calls of its own or of several servers", call_.index);
   const TimePoint min_deadline = std::ranges::min(evicted_calls, {}, &QueuedCall::deadline).deadline;
   std::size_t call_count = 0;
   std::size_t byte_count = 0;
   for (const QueuedCall& call : remaining_calls) {
-    if (call.peer_id != peer_id || call.is_returned) continue;
+    if (call.peer_id != peer_id) continue;
     ++call_count;
     byte_count += call.request_bytes;
     cluster_.require(call.deadline <= min_deadline || call.request_bytes == 0, "limit",
@@ -112,11 +99,8 @@ void QueueChecker::check_submission() {
   if (!evicted_calls.empty()) check_eviction(evicted_calls, remaining_calls);
   // A call that is refused or finds a free slot needs no capacity.
   if (calls.size() == remaining_calls.size()) return;
-  if (has_capacity(remaining_calls, /*needs_reserve=*/false)) return;
-  // Only the cause that KnownIssueQueueShareTest shows lets the seed continue.
-  cluster_.require(has_capacity(omit_returned_calls_of_others(remaining_calls), /*needs_reserve=*/false),
-                   "limit", "call {} was admitted to a full queue", call_.index);
-  cluster_.count_event("known_issue", "admission_to_full_queue");
+  cluster_.require(has_capacity(remaining_calls, /*needs_reserve=*/false), "limit",
+                   "call {} was admitted to a full queue", call_.index);
 }
 
 }  // namespace crpc::simulation

@@ -21,7 +21,6 @@ class QueueChecker {
     CallId id;
     std::size_t request_bytes;
     TimePoint deadline;
-    bool is_returned;
 
     // NOLINTNEXTLINE(modernize-use-nullptr): a false positive for the generated comparison with 0.
     auto operator<=>(const QueuedCall&) const = default;
@@ -30,8 +29,6 @@ class QueueChecker {
 
   /// Returns the queued calls in ascending order, and requires that the metrics count all of them.
   QueuedCalls list_queued_calls() const;
-  /// Returns `calls` without those that the lost connections to other servers have returned.
-  QueuedCalls omit_returned_calls_of_others(QueuedCalls calls) const;
   /// True if the call fits beside `calls`. With `needs_reserve`, its server must also leave an eighth of
   /// what it holds free.
   bool has_capacity(const QueuedCalls& calls, bool needs_reserve) const;

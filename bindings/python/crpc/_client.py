@@ -83,11 +83,14 @@ class Client(ProcessLocal):
 
     def open_session(self, server: str | MutableServerName, *, slot_count: int | None = None,
                      credit_count: int | None = None, max_queued_calls: int | None = None,
-                     pin_incarnation: bool = False, service_name: str | Unnamed = "") -> Session:
+                     pin_incarnation: bool = False, service_name: str | Unnamed = "",
+                     balanced: bool = False) -> Session:
         """`server` is "10.0.0.1:7400", "[::1]:7400", "host:7400" or a MutableServerName.
 
         The first call connects. `service_name` is required: a server that states another name gets no
-        call. crpc.UNNAMED accepts any server. Raises Error.
+        call. crpc.UNNAMED accepts any server. With `balanced`, each call goes to the address with the fewest
+        outstanding calls, instead of the first that works. A host name that does not resolve counts as a
+        server that is down. Raises Error.
         """
         if service_name is None or service_name == "":
             raise Error("the session's service_name is missing: pass service_name= with the name of the "
@@ -95,7 +98,7 @@ class Client(ProcessLocal):
         return Session(self._native_client.open_session(
             server._native_name if isinstance(server, MutableServerName) else server,
             slot_count, credit_count, max_queued_calls, pin_incarnation,
-            "" if service_name is UNNAMED else service_name))
+            "" if service_name is UNNAMED else service_name, balanced))
 
     def open_sharded_session(self, seeds: str | Iterable[str] | MutableServerName, service: str, *,
                              shard_count: int | None = None, open_timeout: float | None = None,

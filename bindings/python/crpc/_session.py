@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Generic, TypeVar
 
 from . import _native
@@ -72,15 +72,22 @@ class Session(ProcessLocal):
 def make_retrying_session(session: Session, *, max_attempts: int | None = None,
                           initial_backoff: float | None = None, max_backoff: float | None = None,
                           budget_ratio: float | None = None, budget_burst: int | None = None,
-                          resolution_timeout: float | None = None) -> Session:
+                          resolution_timeout: float | None = None,
+                          idempotent_methods: Iterable[int | str] = ()) -> Session:
     """Returns a session that repeats a call only after Execution.NOT_EXECUTED with a transient status.
 
     All attempts share the call's deadline. A call with an unknown outcome waits up to `resolution_timeout`
     seconds for its resolution, also beyond its deadline. Closing the new session closes `session`. An option
     that is None has the default of the C++ library.
+
+    The calls of `idempotent_methods`, which are numbers or full names, are also repeated if the connection
+    ends while their outcome is unknown, so they can run twice.
     """
+    if isinstance(idempotent_methods, (str, bytes)):
+        raise TypeError(f"idempotent_methods must be a collection of methods, not {idempotent_methods!r}")
     return Session(session._native_session.add_retries(
-        max_attempts, initial_backoff, max_backoff, budget_ratio, budget_burst, resolution_timeout))
+        max_attempts, initial_backoff, max_backoff, budget_ratio, budget_burst, resolution_timeout,
+        list(idempotent_methods)))
 
 
 class BoundMethod(ProcessLocal, Generic[Request, Response]):

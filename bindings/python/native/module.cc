@@ -53,9 +53,10 @@ void set_session_limits(SessionOptions& options, py::handle slot_count, py::hand
 
 SessionHandle open_session(const std::shared_ptr<ClientHandle>& client, py::handle server,
                            py::handle slot_count, py::handle credit_count, py::handle max_queued_calls,
-                           bool pin_incarnation, py::handle service_name) {
+                           bool pin_incarnation, py::handle service_name, bool balanced) {
   SessionOptions options{.pin_incarnation = pin_incarnation,
                          .service_name = convert_text(service_name, "service_name")};
+  if (balanced) options.balancing_policy = BalancingPolicy::kFewestOutstanding;
   // The package has refused a missing name, and passes "" for crpc.UNNAMED.
   if (options.service_name.is_missing()) options.service_name = ServiceName::make_unnamed();
   set_session_limits(options, slot_count, credit_count, max_queued_calls);
@@ -140,7 +141,7 @@ ResultHandle start_call(const SessionHandle& session, py::handle method, py::han
 
 SessionHandle add_retries(const SessionHandle& handle, py::handle max_attempts, py::handle initial_backoff,
                           py::handle max_backoff, py::handle budget_ratio, py::handle budget_burst,
-                          py::handle resolution_timeout) {
+                          py::handle resolution_timeout, const py::list& idempotent_methods) {
   handle.client->check_process();
   RetryOptions options;
   set_integer_option(options.max_attempts, max_attempts, "max_attempts");
@@ -149,6 +150,9 @@ SessionHandle add_retries(const SessionHandle& handle, py::handle max_attempts, 
   if (!budget_ratio.is_none()) options.budget_ratio = convert_number(budget_ratio, "budget_ratio");
   set_integer_option(options.budget_burst, budget_burst, "budget_burst");
   set_duration_option(options.resolution_timeout, resolution_timeout, "resolution_timeout");
+  std::vector<MethodId> methods;
+  for (const py::handle method : idempotent_methods) methods.push_back(convert_method(method));
+  options.is_idempotent = [methods](MethodId method) { return std::ranges::count(methods, method) != 0; };
   return {handle.client, make_retrying_session(handle.session, options)};
 }
 

@@ -19,6 +19,8 @@ enum class StreamRole : std::uint8_t {
   kOldestChunk,
   /// After Status::kQueueFull or kServerOverloaded, the writer repeats the call once it is the oldest.
   kLaterChunk,
+  /// No messages. Like the other calls of a stream, it is not balanced.
+  kControl,
 };
 
 /// A call as it is passed to a backend. Its pointers are borrowed until the backend returns.
@@ -29,6 +31,7 @@ struct Submission {
   CallId id = 0;                    ///< Zero lets the backend assign the id.
   TimePoint submit_time{};          ///< The start of the timeout. The default is the current time.
   StreamRole stream_role = StreamRole::kNone;
+  bool is_retry = false;  ///< An earlier attempt has failed, so another address is preferred.
 };
 
 /// Orders a redirect, by the start of the attempt that it answers, against other choices of a server.

@@ -89,7 +89,7 @@ struct Call {
   std::uint16_t get_metadata_bytes() const { return parameter_flags % CallParameters::kMetadataFlag >> 1; }
   ByteView get_request() const { return {request, request_bytes}; }
   /// Returns the request bytes that also count against the calls to other servers.
-  std::size_t get_queued_bytes() const { return is_oldest_stream_chunk || is_returned ? 0 : request_bytes; }
+  std::size_t get_queued_bytes() const { return is_oldest_stream_chunk ? 0 : request_bytes; }
   /// Returns the size of the call's RequestEntry.
   std::size_t get_entry_bytes() const {
     if ((parameter_flags & CallParameters::kMetadataFlag) == 0) [[likely]]
@@ -136,7 +136,7 @@ struct Call {
   /// A redundant copy of its request holds a shared credit, until the server answers.
   bool has_copy_credit : 1 = false;
   bool is_oldest_stream_chunk : 1 = false;
-  /// It has held a slot, and was queued again. It takes no queue space from other servers.
+  /// It has held a slot, and was queued again.
   bool is_returned : 1 = false;
   bool waits_for_ready : 1 = false;
   /// CallQueues::report_outcome frees it with the final outcome.

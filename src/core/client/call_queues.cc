@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/client/address_balancer.h"
 #include "core/client/delay_recorder.h"
 #include "util/prefetch.h"
 
@@ -92,18 +93,34 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   ++session.queued_count;
   ++session.peer->queued_count;
   session.peer->queued_bytes += call.get_queued_bytes();
-  if (is_returned) {
-    ++session.peer->returned_count;
-    ++returned_count_;
-  }
-  if (call.get_queued_bytes() == 0) {
-    session.peer->exempt_bytes += call.request_bytes;
-    exempt_bytes_ += call.request_bytes;
-    if (call.is_oldest_stream_chunk) session.peer->stream_chunk_bytes += call.request_bytes;
+  if (call.is_oldest_stream_chunk) {
+    session.peer->stream_chunk_bytes += call.request_bytes;
+    stream_chunk_bytes_ += call.request_bytes;
   }
   ++statistics_.queued_calls;
   statistics_.queued_bytes += call.request_bytes;
   update_readiness(session);
+  if (is_returned) displace_calls(call);
+}
+
+void CallQueues::displace_calls(const DetachedCall& call) {
+  const Limits& limits = context_.options.limits;
+  const Peer& peer = *call.session->peer;
+  CallList& queue =
+      call.request_bytes > kMaxSmallMessageBytes ? call.session->large_queue : call.session->queue;
+  const CallError error{
+      Status::kQueueFull,
+      {"the client's endpoint queue is full, and a connection that ended has returned calls to it: "
+       "max_queued_calls is {value}, and max_queued_bytes is {limit}",
+       limits.max_queued_calls, limits.max_queued_bytes}};
+  const std::size_t call_bytes = call.get_queued_bytes();
+  const std::size_t previous_bytes = count_queued_bytes() - call_bytes;
+  if (statistics_.queued_calls + count_reserve(peer.queued_count - 1) > limits.max_queued_calls)
+    fail_queued_call(queue.back(), error);
+  // An empty queue accepts a request of any size.
+  while (count_queued_bytes() > std::max(previous_bytes, call_bytes) &&
+         count_queued_bytes() + count_reserve(peer.queued_bytes - call_bytes) > limits.max_queued_bytes)
+    fail_queued_call(queue.back(), error);
 }
 
 void CallQueues::remove_from_queue(DetachedCall& call) {
@@ -120,14 +137,9 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   --session.queued_count;
   if (--session.peer->queued_count == 0) set_exemption_share(*session.peer, false);
   session.peer->queued_bytes -= call.get_queued_bytes();
-  if (call.is_returned) {
-    --session.peer->returned_count;
-    --returned_count_;
-  }
-  if (call.get_queued_bytes() == 0) {
-    session.peer->exempt_bytes -= call.request_bytes;
-    exempt_bytes_ -= call.request_bytes;
-    if (call.is_oldest_stream_chunk) session.peer->stream_chunk_bytes -= call.request_bytes;
+  if (call.is_oldest_stream_chunk) {
+    session.peer->stream_chunk_bytes -= call.request_bytes;
+    stream_chunk_bytes_ -= call.request_bytes;
   }
   --statistics_.queued_calls;
   statistics_.queued_bytes -= call.request_bytes;
@@ -135,9 +147,18 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   update_readiness(session);
 }
 
-void CallQueues::change_server(Peer& peer, std::uint64_t incarnation) {
+void CallQueues::move_queued_call(DetachedCall& call, ClientSession& target) {
+  if (call.request_bytes > kMaxSmallMessageBytes) target.add_large_request_group(call.method);
+  remove_from_queue(call);
+  ++target.reference_count;
+  release_session(*std::exchange(call.session, &target));
+  enqueue_call(call, false);
+}
+
+void CallQueues::change_server(Peer& peer, std::uint64_t incarnation, TimePoint now) {
   const std::uint64_t former_incarnation = std::exchange(peer.server_incarnation, incarnation);
   if (former_incarnation == incarnation) return;
+  peer.failures.change_server(now);
   auto usage_by_session = std::move(peer.former_usage[incarnation]);
   peer.former_usage.erase(incarnation);
   for (const auto& session : peer.sessions) {
@@ -205,6 +226,8 @@ void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {
   if (peer.resolver && peer.resolver->handle_connect_error(error)) return;
   for (const auto& session : peer.sessions) {
     if (!session) continue;
+    if (session->balancer && error.status != Status::kClosed)
+      session->balancer->handle_unavailable_server(*session);
     for (CallList* queue : {&session->large_queue, &session->queue}) {
       while (!queue->empty()) fail_queued_call(queue->front(), error);
     }
@@ -214,6 +237,7 @@ void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {
 void CallQueues::fail_calls_to_down_server(Peer& peer, const CallError& error) {
   for (const auto& session : peer.sessions) {
     if (!session) continue;
+    if (session->balancer) session->balancer->handle_unavailable_server(*session);
     for (CallList* queue : {&session->large_queue, &session->queue}) {
       for (auto next = queue->begin(); next != queue->end();) {
         if (DetachedCall& call = *next++; !call.waits_for_ready) fail_queued_call(call, error);
@@ -231,9 +255,9 @@ void CallQueues::fail_calls_over_share(const Peer& peer) {
     const bool is_ordered = other == other_deadlines_.rend() ||
                             (ordered != ordered_deadlines_.rend() && ordered->deadline >= other->deadline);
     DetachedCall& call = is_ordered ? *ordered : *other;
-    const std::size_t count = peer.queued_count - peer.returned_count;
+    const std::size_t count = peer.queued_count;
     const bool exceeds_count = count > 0 && count + count_reserve(count - 1) > limits.max_queued_calls;
-    if (call.session->peer != &peer || call.is_returned || (!exceeds_count && call.get_queued_bytes() == 0)) {
+    if (call.session->peer != &peer || (!exceeds_count && call.get_queued_bytes() == 0)) {
       is_ordered ? std::advance(ordered, 1) : std::advance(other, 1);
       continue;
     }
@@ -253,7 +277,8 @@ void CallQueues::deliver_failures(TimePoint now) {
   const TimePoint start_time = context_.clock->get_time();
   // NOLINTNEXTLINE(modernize-loop-convert): a callback can add failures.
   for (std::size_t index = 0; index < failures_.size(); ++index) {
-    const auto [call, error] = failures_[index];
+    auto [call, error] = failures_[index];
+    explain_missing_address(*call->session->peer, error);
     CRPC_ASSERT(!call->is_transmitted);
     PeerStatistics& peer_statistics = *call->session->peer->statistics;
     count_completion(peer_statistics, error.status, now - call->submit_time);

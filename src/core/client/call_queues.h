@@ -52,6 +52,7 @@ class CallQueues {
   const SlabPool& get_slabs() const { return slabs_; }
 
   /// Adds a call that holds no slot to its session's queue: at the back, or at the front if `is_returned`.
+  /// If the endpoint's queue is full, a returned call displaces the last calls of its queue, or fails itself.
   void enqueue_call(DetachedCall& call, bool is_returned);
   /// Returns a call that its server did not execute to the front of its session's queue.
   void repeat_call(DetachedCall& call) {
@@ -63,6 +64,8 @@ class CallQueues {
     if (has_backlog()) call.session->dequeue_time = context_.clock->get_recent_time();
     remove_from_queue(call);
   }
+  /// Moves a queued call to the back of the queue of `target`.
+  void move_queued_call(DetachedCall& call, ClientSession& target);
   /// Returns the queued call with the earliest deadline, or null.
   DetachedCall* find_earliest_call() {
     if (is_ordered_call_earliest()) return &ordered_deadlines_.front();
@@ -72,14 +75,8 @@ class CallQueues {
     return std::min(ordered_deadlines_.empty() ? TimePoint::max() : ordered_deadlines_.front().deadline,
                     get_earliest_deadline(other_deadlines_));
   }
-  /// These two return what the endpoint's limits count against a call to `peer`. They omit what other peers
-  /// can hold beyond their shares: returned calls, and the oldest chunks of streams.
-  std::size_t count_queued_calls(const Peer& peer) const {
-    return statistics_.queued_calls - (returned_count_ - peer.returned_count);
-  }
-  std::size_t count_queued_bytes(const Peer& peer) const {
-    return statistics_.queued_bytes - (exempt_bytes_ - peer.exempt_bytes);
-  }
+  /// Omits the oldest chunks of streams, which are admitted beyond max_queued_bytes.
+  std::size_t count_queued_bytes() const { return statistics_.queued_bytes - stream_chunk_bytes_; }
   bool has_backlog() const { return statistics_.queued_calls > ExpiryLimiter::kExemptCallCount; }
   /// True if `peer` has more than an equal share of the calls that are exempt from the expiry limit.
   bool has_backlog(const Peer& peer) const {
@@ -121,7 +118,7 @@ class CallQueues {
   /// Puts `session` on its peer's ready list, or takes it off.
   static void update_readiness(ClientSession& session);
   /// Makes the sessions of `peer` take their slots and credits on the server of `incarnation`.
-  static void change_server(Peer& peer, std::uint64_t incarnation);
+  static void change_server(Peer& peer, std::uint64_t incarnation, TimePoint now);
   /// Applies the server's limits per session to every session of `peer`.
   static void set_server_limits(Peer& peer, std::uint32_t max_slots, std::uint32_t max_credits);
 
@@ -162,9 +159,11 @@ class CallQueues {
   void fail_queued_calls(Peer& peer, const CallError& error);
   /// Fails the queued calls of `peer` that have not set CallOptions::wait_for_ready.
   void fail_calls_to_down_server(Peer& peer, const CallError& error);
-  /// Returns what one of several servers leaves free in a queue limit, of which it holds `held_amount`.
-  static std::size_t count_reserve(std::size_t held_amount) {
-    return held_amount / static_cast<std::size_t>(Quota::Share::kMost);
+  void set_shared(bool is_shared) { is_shared_ = is_shared; }
+  /// Returns what a server leaves free in a queue limit, of which it holds `held_amount`, so that a slow or
+  /// dead one blocks no other.
+  std::size_t count_reserve(std::size_t held_amount) const {
+    return is_shared_ ? held_amount / static_cast<std::size_t>(Quota::Share::kMost) : 0;
   }
   /// Fails the queued calls of `peer`, latest deadline first, until it leaves that reserve.
   void fail_calls_over_share(const Peer& peer);
@@ -183,6 +182,8 @@ class CallQueues {
 
  private:
   void remove_from_queue(DetachedCall& call);
+  /// Fails calls until the queue is within its limits, or no longer than before `call` returned to it.
+  void displace_calls(const DetachedCall& call);
 
   /// With more calls in flight the thread is rarely idle, so copying their responses would gain nothing.
   static constexpr std::uint64_t kMaxSlotsForPostponing = 128;
@@ -207,6 +208,13 @@ class CallQueues {
   [[gnu::always_inline]] void run_callback(Call& call, const Completion& completion, TimePoint now) {
     call.is_completed = true;
     count_call(call.method, completion.status);
+    FailureDetector& failures = call.session->peer->failures;
+    const Duration failure_timeout = context_.options.tuning.failure_timeout;
+    if (FailureDetector::is_server_failure(completion.status)) [[unlikely]] {
+      failures.record_failure(call.submit_time, failure_timeout, now);
+    } else if (completion.execution == Execution::kExecuted) {
+      failures.record_success(failure_timeout, now);
+    }
     if (completion.status == Status::kOk) {
       ++statistics_.calls_succeeded;
       statistics_.call_latency.record_duration(now - call.submit_time);
@@ -242,9 +250,10 @@ class CallQueues {
   std::vector<std::byte> responses_;
   std::vector<ClientSession*> unreferenced_sessions_;
   std::uint64_t dequeue_count_ = 0;
-  /// The sums of Peer::returned_count and Peer::exempt_bytes.
-  std::size_t returned_count_ = 0;
-  std::size_t exempt_bytes_ = 0;
+  /// The sum of Peer::stream_chunk_bytes.
+  std::size_t stream_chunk_bytes_ = 0;
+  /// The endpoint has sessions to several servers.
+  bool is_shared_ = false;
   /// A direct-mapped cache of Statistics::client_methods.
   /// An unused entry has a method that belongs to another index.
   std::array<CachedMethod, 256> method_cache_{CachedMethod{.method = 1}};

@@ -31,12 +31,12 @@ void apply_server_limits(Peer& peer) {
 }
 
 /// Gives new calls the slots of the server of `incarnation`. No connection to another server takes any.
-void change_server(Peer& peer, std::uint64_t incarnation) {
+void change_server(Peer& peer, std::uint64_t incarnation, TimePoint now) {
   for (ClientConnection* connection : std::vector(peer.parallel_connections)) {
     const ConnectionLink* const link = connection->find_link();
     if (link != nullptr && link->incarnation != incarnation) connection->start_retirement();
   }
-  CallQueues::change_server(peer, incarnation);
+  CallQueues::change_server(peer, incarnation, now);
 }
 
 }  // namespace
@@ -69,8 +69,9 @@ ClientConnection::~ClientConnection() {
 }
 
 void ClientConnection::select_peer_statistics() {
-  peer_.statistics =
-      context_.statistics.peers.share_row(get_route().address.to_string(), peer_.verifier.get_service_name());
+  const std::string address =
+      get_route().address.port != 0 ? get_route().address.to_string() : peer_.routes.get_name().to_string();
+  peer_.statistics = context_.statistics.peers.share_row(address, peer_.verifier.get_service_name());
 }
 
 void ClientConnection::set_state(State state) {
@@ -139,7 +140,7 @@ void ClientConnection::handle_welcome(const ReceivedWelcome& received) {
                 handshake_.estimate_rtt(arrival_time));
   link_->recovery.record_handshake_rtt(arrival_time - handshake_.get_exchange_start_time(), arrival_time);
   route_.attach_link(*link_, received.source);
-  change_server(peer_, link_->incarnation);
+  change_server(peer_, link_->incarnation, arrival_time);
   apply_server_limits(peer_);
   set_state(handshake_.get_purpose() == HelloPurpose::kInspect ? State::kInspecting : State::kEstablished);
   ++context_.statistics.handshakes_completed;

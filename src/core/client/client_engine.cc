@@ -32,14 +32,21 @@ CallError record_queue_timeout(const Call& call) {
 void ClientEngine::open_session(std::shared_ptr<ClientSession> session, const ServerName& server,
                                 const SessionOptions& options) {
   validate_options(options);
-  if (server.get_addresses().front().port == 0)
+  const std::vector<Address> addresses = server.get_addresses();
+  if (!addresses.empty() && addresses.front().port == 0)
     throw Error("the server address " + server.to_string() + " needs a port from 1 to 65535");
+  const NameState* const name = NameState::find_state(server);
+  session->has_address_choice =
+      name != nullptr && !name->resolver_factory && !options.pin_incarnation && !session->follows_redirects;
   connections_.add_session(std::move(session), server, options);
+  queues_.set_shared(is_queue_shared());
 }
 
-std::optional<CallError> ClientEngine::check_admission(const ClientSession& session,
-                                                       std::size_t request_bytes,
+std::optional<CallError> ClientEngine::check_admission(const ClientSession& owner, std::size_t request_bytes,
                                                        std::size_t call_count) const {
+  const ClientSession& session = owner.has_address_choice && owner.balancer && !owner.is_closed
+                                     ? owner.balancer->get_limiting_session()
+                                     : owner;
   const std::optional<CallError> error = check_limits(session, request_bytes, call_count);
   if (error || !is_over_expiry_limit(session)) return error;
   return CallError{
@@ -64,21 +71,17 @@ std::optional<CallError> ClientEngine::check_limits(const ClientSession& session
                      {"the client's session queue is full: max_queued_calls is {limit}", 0,
                       session.options.max_queued_calls}};
   }
-  // A server leaves a part of what it holds free, so that a slow or dead one blocks no other.
-  const auto count_reserved = [&](std::size_t held_amount) {
-    return is_queue_shared() ? CallQueues::count_reserve(held_amount) : 0;
-  };
   const Peer& peer = *session.peer;
-  if (queues_.count_queued_calls(peer) + call_count + count_reserved(peer.queued_count) >
+  if (context_.statistics.queued_calls + call_count + queues_.count_reserve(peer.queued_count) >
       limits.max_queued_calls) {
     return CallError{
         Status::kQueueFull,
         {"the client's endpoint queue is full: max_queued_calls is {limit}", 0, limits.max_queued_calls}};
   }
   // The oldest chunks of streams can exceed the limit, and would then get every small call refused.
-  const std::size_t omitted_bytes = request_bytes <= kMaxSmallMessageBytes ? peer.stream_chunk_bytes : 0;
-  const std::size_t queued_bytes = queues_.count_queued_bytes(peer) - omitted_bytes;
-  const std::size_t reserved_bytes = count_reserved(peer.queued_bytes + peer.exempt_bytes - omitted_bytes);
+  const std::size_t chunk_bytes = request_bytes > kMaxSmallMessageBytes ? peer.stream_chunk_bytes : 0;
+  const std::size_t queued_bytes = queues_.count_queued_bytes() + chunk_bytes;
+  const std::size_t reserved_bytes = queues_.count_reserve(peer.queued_bytes + chunk_bytes);
   // An empty queue accepts any legal message, so that waiting for capacity always ends.
   if (request_bytes > 0 && queued_bytes > 0 &&
       queued_bytes + request_bytes + reserved_bytes > limits.max_queued_bytes) {
@@ -101,11 +104,43 @@ void ClientEngine::reclaim_queue_space(const ClientSession& session, std::size_t
     queues_.fail_calls_over_share(*peer);
 }
 
-CallId ClientEngine::submit_call(ClientSession& session, const Submission& submission,
+[[gnu::noinline]] ClientSession& ClientEngine::select_session(ClientSession& owner,
+                                                              const Submission& submission) {
+  if (submission.stream_role != StreamRole::kNone || owner.is_closed || is_shut_down_) return owner;
+  const TimePoint now = context_.clock->get_recent_time();
+  try {
+    if (!owner.balancer)
+      owner.balancer = std::make_shared<AddressBalancer>(context_, queues_, connections_, owner);
+    if (!owner.balancer->is_scheduled) {
+      scheduled_balancers_.push_back(owner.balancer.get());
+      owner.balancer->is_scheduled = true;
+      ++owner.reference_count;
+      balancer_check_time_ = std::min(balancer_check_time_, now + AddressBalancer::kCheckInterval);
+    }
+    return owner.balancer->select_session(submission.is_retry, now);
+  } catch (const std::bad_alloc&) {
+    return owner;
+  }
+}
+
+void ClientEngine::check_balancers(TimePoint now) {
+  std::erase_if(scheduled_balancers_, [&](AddressBalancer* balancer) {
+    balancer->is_scheduled = !is_shut_down_ && balancer->check_members(now);
+    if (!balancer->is_scheduled) queues_.release_session(balancer->get_owner());
+    return !balancer->is_scheduled;
+  });
+  balancer_check_time_ =
+      scheduled_balancers_.empty() ? TimePoint::max() : now + AddressBalancer::kCheckInterval;
+}
+
+CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submission,
                                  const CallOptions& options, CallCallback&& callback) {
   const TimePoint submit_time =
       submission.submit_time != TimePoint{} ? submission.submit_time : context_.clock->get_recent_time();
-  const CallId id = submission.id != 0 ? submission.id : ++session.last_call_id;
+  const CallId id = submission.id != 0 ? submission.id : ++owner.last_call_id;
+  const bool needs_selection = owner.has_address_choice && (owner.is_balanced || submission.is_retry ||
+                                                            owner.peer->failures.is_failing());
+  ClientSession& session = needs_selection ? select_session(owner, submission) : owner;
   ++context_.statistics.calls_submitted;
   ClientConnection* connection = session.is_closed || is_shut_down_ ? nullptr : session.peer->connection;
   if (connection != nullptr && !session.peer->parallel_connections.empty()) [[unlikely]]
@@ -134,8 +169,9 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   const bool is_due =
       connection != nullptr && (connection->wake_time <= now || connections_.is_receiving(*connection));
   if (Peer& peer = *call.session.peer; connections_.is_peer_down(peer) && !call.options.wait_for_ready &&
-                                       !check_limits(call.session, submission.request.size(), 0)) {
-    const CallError error = peer.health.record_refusal(context_.options.tuning.failure_timeout, now);
+                                       !check_limits(call.session, submission.request.size(), 1)) {
+    CallError error = peer.health.record_refusal(context_.options.tuning.failure_timeout, now);
+    explain_missing_address(peer, error);
     if (down_server_calls_.size() >= context_.options.limits.max_queued_calls)
       return refuse_call(submission.method, std::move(call.callback), error);
     down_server_calls_.push_back(record_refusal(submission.method, std::move(call.callback), error));
@@ -144,6 +180,7 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
     return;
   }
   if (is_due && connection->has_sendable_calls()) ++overflow_count_;
+  queues_.set_shared(is_queue_shared());
   if (!is_queue_shared()) unshared_peer_id_ = call.session.peer->id;
   const bool is_exempt = submission.stream_role == StreamRole::kOldestChunk &&
                          submission.request.size() <= context_.options.limits.max_message_bytes;
@@ -173,7 +210,8 @@ ClientEngine::RefusedCall ClientEngine::record_refusal(MethodId method, CallCall
   queues_.count_call(method, error.status);
   ++context_.statistics.calls_failed;
   return {std::move(callback),
-          {.status = error.status, .execution = Execution::kNotExecuted, .error = error.text}};
+          {.status = error.status, .execution = Execution::kNotExecuted, .error = error.text},
+          error.message != nullptr ? *error.message : std::string()};
 }
 
 void ClientEngine::release_down_server_calls() {
@@ -195,6 +233,7 @@ void ClientEngine::refuse_call(MethodId method, CallCallback&& callback, const C
 
 void ClientEngine::deliver_refusal(RefusedCall& refused_call) {
   const bool was_delivering = std::exchange(is_delivering_refusal_, true);
+  refused_call.completion.payload = as_bytes(refused_call.message);
   context_.run_callback([&] { refused_call.callback.invoke(refused_call.completion); });
   is_delivering_refusal_ = was_delivering;
 }
@@ -220,10 +259,15 @@ void ClientEngine::abandon_calls(TimePoint now) {
   const std::vector<Abandonment> abandonments = std::exchange(abandonments_, {});
   std::unordered_map<const ClientSession*, std::unordered_set<CallId>> ids_by_session;
   std::vector<ClientSession*> sessions;
-  for (const auto& [session, id] : abandonments) {
+  const auto add_id = [&](ClientSession* session, CallId id) {
     std::unordered_set<CallId>& ids = ids_by_session[session];
     if (ids.empty()) sessions.push_back(session);
     ids.insert(id);
+  };
+  for (const auto& [session, id] : abandonments) {
+    add_id(session, id);
+    if (!session->balancer) continue;
+    for (ClientSession* member : session->balancer->list_sessions()) add_id(member, id);
   }
   const auto select_call = [&](const Call& call) -> std::optional<CallError> {
     const auto entry = ids_by_session.find(call.session);
@@ -297,8 +341,10 @@ void ClientEngine::run_commands(TimePoint now) {
   queues_.deliver_failures(now);
   for (RefusedCall& refused_call : std::exchange(refused_calls_, {})) deliver_refusal(refused_call);
   notify_capacity_waiters();
-  for (ClientSession* session : queues_.take_unreferenced_sessions())
+  for (ClientSession* session : queues_.take_unreferenced_sessions()) {
+    if (session->has_address_choice && session->balancer) session->balancer->release_members();
     connections_.destroy_session(*session, now);
+  }
 }
 
 bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
@@ -306,6 +352,8 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
   if (now >= capacity_check_time_) checked_dequeue_count_.reset();
   if (now >= down_server_refusal_time_) [[unlikely]]
     release_down_server_calls();
+  if (now >= balancer_check_time_) [[unlikely]]
+    check_balancers(now);
   const bool has_work = expire_calls(now) || has_commands();
   // Returns whether a key change is pending. That reschedules every connection, so not inside
   // run_connections.
@@ -337,7 +385,7 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
 TimePoint ClientEngine::get_next_deadline() const {
   if (has_commands()) return TimePoint{};
   return std::min({connections_.get_next_wake_time(), queues_.get_next_deadline(), capacity_check_time_,
-                   down_server_refusal_time_, queues_.get_slabs().get_trim_time()});
+                   down_server_refusal_time_, balancer_check_time_, queues_.get_slabs().get_trim_time()});
 }
 
 void ClientEngine::shut_down() {
@@ -345,6 +393,7 @@ void ClientEngine::shut_down() {
   is_shut_down_ = true;
   checked_dequeue_count_.reset();
   release_down_server_calls();
+  check_balancers(now);
   queues_.run_postponed_callbacks(now);
   connections_.close_connections(kEndpointDestroyed, now);
   while (has_commands()) {

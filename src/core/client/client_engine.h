@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "core/client/address_balancer.h"
 #include "core/client/capacity_waiters.h"
 #include "core/client/connection_pool.h"
 
@@ -24,14 +25,14 @@ class ClientEngine {
   void release_session(ClientSession& session) { queues_.release_session(session); }
   void close_session(ClientSession& session);
 
-  CallId submit_call(ClientSession& session, const Submission& submission, const CallOptions& options,
+  CallId submit_call(ClientSession& owner, const Submission& submission, const CallOptions& options,
                      CallCallback&& callback);
   void cancel_call(ClientSession& session, CallId id);
   /// Runs `callback` once the queues have room for `call_count` calls with `request_bytes` in total.
   void notify_on_capacity(ClientSession& session, std::size_t request_bytes, std::function<void()> callback,
                           std::size_t call_count = 1);
   /// Returns why `session` cannot queue `call_count` calls with `request_bytes` in total now.
-  std::optional<CallError> check_admission(const ClientSession& session, std::size_t request_bytes,
+  std::optional<CallError> check_admission(const ClientSession& owner, std::size_t request_bytes,
                                            std::size_t call_count = 1) const;
   /// True if check_admission refuses the calls of `session` because of ExpiryLimiter::is_over_limit.
   /// The backlogs of other servers do not count against one that answers.
@@ -40,7 +41,10 @@ class ClientEngine {
     return queues_.has_backlog(*session.peer) || !is_answering(*session.peer);
   }
   /// Shares the queue's limits among servers from now on, also while only one has an open session.
-  void expect_several_peers() { expects_several_peers_ = true; }
+  void expect_several_peers() {
+    expects_several_peers_ = true;
+    queues_.set_shared(true);
+  }
   /// No call that is still untransmitted will run under an earlier choice of key.
   void handle_key_change() { has_key_change_ = true; }
 
@@ -60,6 +64,8 @@ class ClientEngine {
   struct RefusedCall {
     CallCallback callback;
     Completion completion;
+    /// CallError::message, whose peer may be destroyed first.
+    std::string message;
   };
   struct Abandonment {
     ClientSession* session;
@@ -80,6 +86,9 @@ class ClientEngine {
   /// Makes run_commands complete the call `id` of `session`, or all its calls if the session is closed.
   void schedule_abandonment(ClientSession& session, CallId id);
   void abandon_calls(TimePoint now);
+  /// Returns the session that takes a call to `owner`: itself, or a member of its AddressBalancer.
+  ClientSession& select_session(ClientSession& owner, const Submission& submission);
+  void check_balancers(TimePoint now);
   /// The slow part of submit_call.
   void queue_call(const NewCall& call);
   bool expire_calls(TimePoint now);
@@ -105,6 +114,9 @@ class ClientEngine {
   /// Calls that were submitted while their server was down, and when they complete.
   std::vector<RefusedCall> down_server_calls_;
   TimePoint down_server_refusal_time_ = TimePoint::max();
+  /// Those with AddressBalancer::is_scheduled. Each holds a reference to its owner.
+  std::vector<AddressBalancer*> scheduled_balancers_;
+  TimePoint balancer_check_time_ = TimePoint::max();
   CapacityWaiters capacity_waiters_;
   /// CallQueues::get_dequeue_count when the waiters were last checked. Empty forces a check.
   std::optional<std::uint64_t> checked_dequeue_count_;

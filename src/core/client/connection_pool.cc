@@ -161,6 +161,12 @@ void ConnectionPool::request_preemption(const Peer& peer, TimePoint now) {
   }
 }
 
+void ConnectionPool::connect_peer(Peer& peer, TimePoint now) {
+  peer.health.record_demand(now);
+  if (peer.connection == nullptr) connections_.create_object(context_, queues_, peer);
+  schedule_peer(peer, now);
+}
+
 void ConnectionPool::update_connection(ClientConnection& connection, TimePoint now) {
   if (&connection == receiving_connection_) receiving_connection_ = nullptr;
   Peer& peer = connection.get_peer();

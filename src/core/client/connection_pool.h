@@ -27,6 +27,8 @@ class ConnectionPool {
 
   /// Call it when the peer's queues have changed. It connects if calls wait without a connection.
   void schedule_peer(Peer& peer, TimePoint now);
+  /// Connects to `peer`, or keeps probing its server, as if a call were waiting.
+  void connect_peer(Peer& peer, TimePoint now);
   /// A session of `peer` has begun to wait for a slot, which a retiring connection may have to give up.
   void request_preemption(const Peer& peer, TimePoint now);
   /// Call it after every change to `connection`. It destroys a closed connection.

@@ -9,6 +9,7 @@
 #include "core/client/call_resolver.h"
 #include "core/client/connection_count_controller.h"
 #include "core/connection/server_health.h"
+#include "core/path/failure_detector.h"
 #include "core/path/name_state.h"
 #include "core/path/route_selector.h"
 #include "core/path/server_verifier.h"
@@ -18,6 +19,7 @@
 
 namespace crpc::detail {
 
+class AddressBalancer;
 class ClientConnection;
 struct Peer;
 
@@ -52,6 +54,9 @@ struct SlotUsage {
 struct alignas(64) ClientSession : SessionBackend {
   /// Makes the session number `session_index` of `owner`.
   void attach_session(Peer& owner, std::uint32_t session_index, const SessionOptions& session_options);
+
+  /// Returns a new session of the same endpoint, which has no handle and no peer.
+  virtual std::shared_ptr<ClientSession> create_sibling() const = 0;
 
   /// Returns the most slots that the session and the server allow. Those beyond `base_slot_count` take no
   /// shared credit from large messages.
@@ -133,6 +138,9 @@ struct alignas(64) ClientSession : SessionBackend {
   std::uint32_t reference_count = 1;
   bool is_pinned = false;
   bool is_closed = false;
+  /// Its calls may go to the members of `balancer`: always if `is_balanced`, and otherwise after failures.
+  bool has_address_choice : 1 = false;
+  bool is_balanced : 1 = false;
   std::uint8_t large_selection_count = 0;
   /// On the server of Peer::server_incarnation.
   SlotUsage usage;
@@ -156,6 +164,8 @@ struct alignas(64) ClientSession : SessionBackend {
   bool follows_redirects = false;
   /// Of the wait from submission to the first transmission. See LoadShedder.
   QueueMonitor<2> queue_monitor;
+  /// The one that this session owns or is a member of, if any.
+  std::shared_ptr<AddressBalancer> balancer;
 };
 
 template <ReadyHook ClientSession::*kHook>
@@ -181,6 +191,7 @@ struct Peer {
   /// They share the small calls with `connection`, to use further threads of its server.
   std::vector<ClientConnection*> parallel_connections;
   ServerHealth health;
+  FailureDetector failures;
   /// Sessions for which get_ready_call() is not null, served round-robin.
   SessionList<&ClientSession::ready_hook> ready_sessions;
   std::size_t queued_count = 0;
@@ -190,11 +201,7 @@ struct Peer {
   std::size_t total_slot_count = 0;
   std::uint32_t max_slots = kMaxSlotCount;
   std::uint32_t max_credits = kMaxCreditCount;
-  /// The part of `queued_count` that connections have returned.
-  std::size_t returned_count = 0;
-  /// The queued request bytes that `queued_bytes` omits.
-  std::size_t exempt_bytes = 0;
-  /// The part of `exempt_bytes` that is the oldest chunks of streams.
+  /// The oldest chunks of streams, which `queued_bytes` omits.
   std::size_t stream_chunk_bytes = 0;
   /// The server has reported saturation, and ConnectionPool has not opened that connection yet.
   bool needs_parallel_connection = false;
@@ -234,11 +241,18 @@ struct Peer {
   std::shared_ptr<PeerStatistics> statistics;
 };
 
+/// Names the failed lookup in `error`, if that is why the server of `peer` seems silent.
+inline void explain_missing_address(const Peer& peer, CallError& error) {
+  if (error.status != Status::kUnavailable && error.status != Status::kTimeout) return;
+  if (const std::string* message = peer.routes.find_lookup_error()) error = {error.status, {}, message};
+}
+
 inline void ClientSession::attach_session(Peer& owner, std::uint32_t session_index,
                                           const SessionOptions& session_options) {
   peer = &owner;
   index = session_index;
   is_pinned = session_options.pin_incarnation;
+  is_balanced = session_options.balancing_policy != BalancingPolicy::kOrdered;
   options = session_options;
   base_slot_count = options.slot_count != 0 ? options.slot_count : kDefaultSlotCount;
   max_slots = options.slot_count == 0 && options.credit_count == 0 ? kMaxDefaultSlotCount : base_slot_count;

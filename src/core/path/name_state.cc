@@ -67,6 +67,8 @@ void NameState::finish_lookup(std::uint64_t lookup_number, std::vector<Address> 
 }
 
 void NameState::notify_listeners() {
+  if (addresses_.empty()) return;
+  ++version_;
   for (const auto& entry : listeners_) {
     if (const auto listener = entry.lock()) (*listener)();
   }

@@ -34,8 +34,8 @@ class Resolver {
 /// What the copies of a ServerName share. Thread-safe.
 class NameState : public std::enable_shared_from_this<NameState> {
  public:
-  /// Runs on any thread after each lookup and each replacement of the addresses. It must not block or use the
-  /// name.
+  /// Runs on any thread after each lookup and each replacement of the addresses, once there are any. It must
+  /// not block or use the name.
   using Listener = std::function<void()>;
 
   /// Bounds the load on the resolver, however many endpoints share the name.
@@ -72,6 +72,8 @@ class NameState : public std::enable_shared_from_this<NameState> {
   /// True for the state of a MutableServerName, whose text is unique.
   bool is_mutable() const { return is_mutable_; }
   std::vector<Address> get_addresses() const;
+  /// Returns a number that changes with the addresses. It takes no lock.
+  std::uint64_t get_version() const { return version_.load(std::memory_order_acquire); }
   void set_addresses(std::vector<Address> addresses);
   /// The subscription ends with the lifetime of `listener`.
   void add_listener(const std::shared_ptr<const Listener>& listener);
@@ -80,7 +82,10 @@ class NameState : public std::enable_shared_from_this<NameState> {
   /// slow. A lookup that fails, or that a later one has overtaken, leaves the addresses unchanged.
   void start_refresh(Duration min_interval);
 
-  /// Creates the resolver of the peer of a first session. It is set before the name is used, or never.
+  // These two are set before the name is used, or never.
+  /// Why the first lookup has failed. It applies until the name has an address.
+  std::string lookup_error;
+  /// Creates the resolver of the peer of a first session.
   std::function<std::shared_ptr<CallResolver>(EventLoop&, ClientSession&)> resolver_factory;
 
  private:
@@ -99,6 +104,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
 
   static inline constinit ForkMutex mutex;
   std::vector<Address> addresses_;
+  std::atomic<std::uint64_t> version_ = 0;
   std::vector<std::weak_ptr<const Listener>> listeners_;
   /// The value of `change_count` after the latest set_addresses.
   std::uint64_t change_number_ = 0;

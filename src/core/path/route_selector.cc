@@ -11,6 +11,10 @@ namespace {
 /// The time for a better route to answer after a worse one has.
 constexpr Duration kRepeatInterval = std::chrono::milliseconds(10);
 
+Address get_first_address(const std::vector<Address>& addresses) {
+  return addresses.empty() ? Address{} : addresses.front();
+}
+
 }  // namespace
 
 RouteSelector::RouteSelector(ServerName name, SourcePortPool& ports, const EntropySource& entropy,
@@ -19,12 +23,16 @@ RouteSelector::RouteSelector(ServerName name, SourcePortPool& ports, const Entro
       ports_(ports),
       entropy_(entropy),
       failure_timeout_(failure_timeout),
-      first_address_(name_.get_addresses().front()),
+      first_address_(get_first_address(name_.get_addresses())),
       route_{first_address_, ports.acquire_default_port()} {}
 
 bool RouteSelector::has_host_name() const {
   const NameState* state = NameState::find_state(name_);
   return state != nullptr && state->has_resolver();
+}
+
+const std::string* RouteSelector::find_lookup_error() const {
+  return route_.address.port == 0 && has_host_name() ? &NameState::find_state(name_)->lookup_error : nullptr;
 }
 
 void RouteSelector::change_route(Route route, std::uint64_t incarnation) {
@@ -92,7 +100,8 @@ std::span<const RouteProbe> RouteSelector::record_failure(bool is_definite, std:
 
 void RouteSelector::refresh_name(TimePoint now) const {
   if (!has_host_name()) return;
-  const Duration outage_duration = failure_search_ ? failure_search_->get_duration(now) : Duration::zero();
+  const Duration outage_duration =
+      failure_search_ && route_.address.port != 0 ? failure_search_->get_duration(now) : Duration::zero();
   NameState::find_state(name_)->start_refresh(
       std::clamp(outage_duration / 4, NameState::kMinRefreshInterval, kRefreshInterval));
 }

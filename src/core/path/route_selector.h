@@ -37,6 +37,9 @@ class RouteSelector {
   /// round interval for that, because its round-trip time is unknown.
   bool is_search_unanswered() const;
   bool has_host_name() const;
+  /// Returns null, or why the name has no address yet. The route then has port 0, to which nothing is sent,
+  /// so the server is down as if it were silent.
+  const std::string* find_lookup_error() const;
   /// True if the name has an address other than that of the route.
   bool has_other_address() const;
   bool has_left_first_address() const { return route_.address != first_address_; }

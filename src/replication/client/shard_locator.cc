@@ -88,6 +88,8 @@ void ShardLocator::ask_replica(const Address& address, std::uint32_t max_wait_ms
 void ShardLocator::ask_other_replicas() {
   if (search_count_ > 0) directory_->seeds.start_refresh();
   const std::vector<Address> seeds = directory_->seeds.get_addresses();
+  if (seeds.empty() && !location_)
+    listener_.on_refusal(Status::kUnavailable, directory_->seeds.get_lookup_error());
   std::vector<Address> addresses;
   for (std::size_t offset = 0; offset < std::min(kSeedsPerSearch, seeds.size()); ++offset)
     addresses.push_back(seeds[(search_count_ * kSeedsPerSearch + offset) % seeds.size()]);

@@ -42,8 +42,9 @@ ShardMap fetch_shard_map(Owner& owner, const ServerName& seeds, std::string_view
   std::map<Address, std::string> failures;
   for (Duration seed_timeout = kFirstSeedTimeout;;
        seed_timeout = std::min(2 * seed_timeout, kMaxSeedTimeout)) {
-    bool is_permanent = true;
-    for (const Address& address : seeds.get_addresses()) {
+    const std::vector<Address> addresses = seeds.get_addresses();
+    bool is_permanent = !addresses.empty();
+    for (const Address& address : addresses) {
       try {
         const CallResult result =
             owner.open_session(address, kUnnamedSession)
@@ -63,6 +64,7 @@ ShardMap fetch_shard_map(Owner& owner, const ServerName& seeds, std::string_view
     wait_between_seed_rounds(clock_session);
   }
   std::string message = fmt::format("no seed has stated the shards of service {}", service);
+  if (const std::string error = seeds.get_lookup_error(); !error.empty()) message += "; " + error;
   std::size_t seed_count = 0;
   for (const auto& [address, failure] : failures) {
     if (++seed_count <= kMaxReportedSeeds) message += fmt::format("; {}: {}", address.to_string(), failure);
@@ -76,6 +78,9 @@ std::vector<Session> open_shard_sessions(Owner& owner, const ServerName& seeds, 
   if (service.empty()) throw Error("ShardedSession: the service name is empty");
   if (options.session.pin_incarnation)
     throw Error("ShardedSession: pin_incarnation must be false, because a shard's calls follow its primary");
+  if (options.session.balancing_policy != BalancingPolicy::kOrdered)
+    throw Error(
+        "ShardedSession: balancing_policy must be ordered, because a shard's calls follow its primary");
   SessionOptions session_options = options.session;
   session_options.service_name = service;
   validate_options(session_options);

@@ -37,3 +37,23 @@ def test_invalid_option_is_named(session: crpc.Session) -> None:
                  "resolution_timeout"):
         with pytest.raises(crpc.Error, match=f"^{name} .*-1"):
             crpc.make_retrying_session(session, **{name: -1})
+
+
+@pytest.mark.parametrize("method", [HOLD, RELEASE])
+def test_only_idempotent_method_is_repeated_after_a_restart(session: crpc.Session, server: Server,
+                                                            method: int) -> None:
+    session = crpc.make_retrying_session(session, idempotent_methods=["bank.Shard/Echo", method])
+    call = session.start_call(HOLD, b"read", timeout=LONG_TIMEOUT)
+    server.wait_for_held_calls(1)
+    server.kill()
+    server.start()
+    if method == HOLD:
+        server.wait_for_held_calls(1)
+        server.call_method(RELEASE)
+    expected_status = Status.OK if method == HOLD else Status.SERVER_RESTARTED
+    assert call.wait_for_result_blocking().status is expected_status
+
+
+def test_idempotent_methods_must_be_a_collection(session: crpc.Session) -> None:
+    with pytest.raises(TypeError, match="a collection of methods"):
+        crpc.make_retrying_session(session, idempotent_methods="bank.Shard/Echo")

@@ -8,7 +8,7 @@ import pytest
 
 import crpc
 from crpc import Execution, Status
-from server import ECHO, LOG_REQUEST, LONG_TIMEOUT, REDIRECT, Server
+from server import ECHO, LOG_REQUEST, LONG_TIMEOUT, REDIRECT, Server, wait_until
 
 
 @pytest.fixture
@@ -57,3 +57,28 @@ def test_redirect_is_reported_and_followed(session: crpc.Session, standby: Serve
 def test_session_needs_a_service_name_or_the_opt_out(client: crpc.Client, options: dict[str, Any]) -> None:
     with pytest.raises(crpc.Error, match="service_name=crpc.UNNAMED"):
         client.open_session("127.0.0.1:7400", **options)
+
+
+def test_balanced_session_calls_every_address(client: crpc.Client, server: Server, standby: Server) -> None:
+    name = crpc.MutableServerName([server.address, standby.address])
+    session = client.open_session(name, service_name=crpc.UNNAMED, balanced=True)
+
+    def call_until_both_have_calls() -> bool:
+        assert session.call_blocking(LOG_REQUEST, b"a", timeout=LONG_TIMEOUT).status is Status.OK
+        return min(len(server.read_logged_requests()), len(standby.read_logged_requests())) >= 10
+
+    wait_until(call_until_both_have_calls)
+    with pytest.raises(crpc.Error, match="pin_incarnation"):
+        client.open_session(name, service_name=crpc.UNNAMED, balanced=True, pin_incarnation=True)
+
+
+def test_unresolved_name_is_a_down_server(server: Server) -> None:
+    with crpc.Client(server.credentials) as client:
+        # A label of over 63 bytes fails before any DNS query.
+        session = client.open_session("a" * 70 + ":7400", service_name=crpc.UNNAMED)
+        result = session.call_blocking(ECHO, b"", timeout=LONG_TIMEOUT)
+        assert (result.status, result.execution) == (Status.UNAVAILABLE, Execution.NOT_EXECUTED)
+        assert 'cannot resolve the host of "aaaa' in result.error_message
+        for text in ("a" * 70, "a" * 70 + ":0", "a b:7400"):
+            with pytest.raises(crpc.Error, match="address"):
+                client.open_session(text, service_name=crpc.UNNAMED)

@@ -1,0 +1,180 @@
+#include "core/client/address_balancer.h"
+
+#include <algorithm>
+#include <map>
+
+namespace crpc::detail {
+namespace {
+
+/// A search compares this many healthy members at most, so its cost does not grow with the name.
+constexpr std::size_t kMaxCandidateCount = 8;
+
+}  // namespace
+
+AddressBalancer::AddressBalancer(CoreContext& context, CallQueues& queues, ConnectionPool& connections,
+                                 ClientSession& owner)
+    : context_(context),
+      queues_(queues),
+      connections_(connections),
+      owner_(owner),
+      name_(*NameState::find_state(owner.peer->routes.get_name())),
+      last_session_(&owner) {
+  // Clients that make one call each must not all choose the first address.
+  if (!is_ordered()) start_index_ = draw_random<std::uint32_t>(context.entropy);
+}
+
+std::vector<ClientSession*> AddressBalancer::list_sessions() const {
+  std::vector<ClientSession*> sessions;
+  for (const Member& member : members_) {
+    if (member.session != &owner_) sessions.push_back(member.session);
+  }
+  return sessions;
+}
+
+const ClientSession& AddressBalancer::get_limiting_session() const {
+  return is_ordered() && !owner_.peer->failures.is_failing() ? owner_ : *last_session_;
+}
+
+void AddressBalancer::update_addresses() {
+  const std::uint64_t version = name_.get_version();
+  if (name_version_ == version) [[likely]]
+    return;
+  std::vector<Address> addresses = name_.get_addresses();
+  if (is_ordered() && addresses.size() == 1) addresses.clear();
+  std::map<Address, std::size_t> positions;
+  for (const Address& address : addresses) positions.try_emplace(address, positions.size() + 1);
+
+  members_.reserve(members_.size() + positions.size() + 1);
+  if (is_ordered() && members_.empty()) members_.push_back({&owner_, {}});
+  std::map<Address, std::size_t> new_positions = positions;
+  for (Member& member : members_) {
+    member.is_listed = member.session == &owner_ || new_positions.erase(member.address) != 0;
+  }
+  for (const auto& [address, position] : new_positions) {
+    const std::shared_ptr<ClientSession> session = owner_.create_sibling();
+    try {
+      connections_.add_session(session, address, owner_.options);
+    } catch (const Error&) {  // The address has the maximum number of sessions, so the others take its calls.
+      continue;
+    }
+    session->balancer = shared_from_this();
+    members_.push_back({session.get(), address});
+  }
+  std::ranges::sort(members_, {}, [&](const Member& member) {
+    if (member.session == &owner_) return std::size_t{0};
+    return member.is_listed ? positions[member.address] : SIZE_MAX;
+  });
+  name_version_ = version;
+}
+
+AddressBalancer::Rank AddressBalancer::get_rank(const Member& member, TimePoint now) const {
+  const Peer& peer = *member.session->peer;
+  // The owner's RouteSelector decides when a silent server is left.
+  if (member.session != &owner_) {
+    if (!member.is_listed || (is_ordered() && member.address == owner_.peer->routes.get_route().address))
+      return Rank::kUnlisted;
+    if (peer.health.is_down()) return Rank::kUnavailable;
+    if (peer.connection == nullptr || !peer.connection->is_server_answering())
+      return now < member.unavailable_until ? Rank::kUnavailable : Rank::kSilent;
+  }
+  return peer.failures.is_failing() ? Rank::kFailing : Rank::kHealthy;
+}
+
+AddressBalancer::Choice AddressBalancer::choose_member(Purpose purpose, TimePoint now) {
+  Choice best;
+  std::int64_t min_cost = 0;
+  std::size_t index = is_ordered() || members_.empty() ? 0 : start_index_++ % members_.size();
+  for (std::size_t count = 0, candidate_count = 0;
+       count < members_.size() && candidate_count < kMaxCandidateCount; ++count) {
+    Member& member = members_[index];
+    if (++index == members_.size()) index = 0;
+    const ClientSession& session = *member.session;
+    FailureDetector& failures = session.peer->failures;
+    Choice choice{&member, get_rank(member, now)};
+    choice.is_trial = choice.rank == Rank::kFailing && purpose == Purpose::kNewCall &&
+                      failures.offer_trial(context_.options.tuning.failure_timeout, now);
+    // A retry must not return to the server that has failed it only because no other is connected yet.
+    if (choice.is_trial || (purpose == Purpose::kRetry && session.peer->connections.empty() &&
+                            choice.rank == Rank::kSilent && member.next_connect_time == TimePoint{}))
+      choice.rank = Rank::kHealthy;
+    std::int64_t cost = is_ordered() ? 0 : session.usage.slot_count + session.queued_count;
+    if (purpose == Purpose::kRetry) cost = failures.get_failure_time().time_since_epoch().count();
+    if (choice.rank < best.rank || (best.member != nullptr && choice.rank == best.rank && cost < min_cost)) {
+      best = choice;
+      min_cost = cost;
+    }
+    if (choice.rank != Rank::kHealthy) continue;
+    if (cost == 0) break;
+    ++candidate_count;
+  }
+  return best;
+}
+
+ClientSession& AddressBalancer::select_session(bool is_retry, TimePoint now) {
+  update_addresses();
+  const Choice choice = choose_member(is_retry ? Purpose::kRetry : Purpose::kNewCall, now);
+  ClientSession& session = choice.member != nullptr ? *choice.member->session : owner_;
+  if (choice.is_trial) session.peer->failures.start_trial(context_.options.tuning.failure_timeout, now);
+  last_session_ = &session;
+  return session;
+}
+
+// The owner's queue has the calls of streams, which must stay with their server.
+void AddressBalancer::move_queued_calls(const Member& source, TimePoint now) {
+  if (source.session == &owner_ || owner_.is_closed) return;
+  const Rank source_rank = get_rank(source, now);
+  for (CallList* queue : {&source.session->large_queue, &source.session->queue}) {
+    while (!queue->empty()) {
+      const Choice choice = choose_member(Purpose::kMove, now);
+      if (choice.rank >= source_rank) return;
+      ClientSession& target = *choice.member->session;
+      if (target.queued_count >= target.options.max_queued_calls) return;
+      queues_.move_queued_call(queue->front(), target);
+      connections_.schedule_peer(*target.peer, now);
+    }
+  }
+}
+
+void AddressBalancer::handle_unavailable_server(const ClientSession& session) {
+  const auto member = std::ranges::find(members_, &session, &Member::session);
+  if (member == members_.end()) return;
+  const TimePoint now = context_.clock->get_recent_time();
+  // It outlasts the interval between handshakes, so that no call waits for the next refusal.
+  member->unavailable_until = now + 2 * context_.options.tuning.failure_timeout;
+  move_queued_calls(*member, now);
+}
+
+bool AddressBalancer::check_members(TimePoint now) {
+  if (!owner_.is_closed) update_addresses();
+  bool has_calls = false;
+  bool has_missing_server = false;
+  for (Member& member : members_) {
+    if (member.session == &owner_) continue;
+    move_queued_calls(member, now);
+    const Rank rank = get_rank(member, now);
+    if (rank != Rank::kSilent && rank != Rank::kUnavailable) continue;
+    has_missing_server = true;
+    if (owner_.is_closed || now < member.next_connect_time) continue;
+    member.next_connect_time = now + context_.options.tuning.failure_timeout;
+    connections_.connect_peer(*member.session->peer, now);
+  }
+  std::erase_if(members_, [&](const Member& member) {
+    if (member.session == &owner_) return false;
+    const bool is_idle = member.session->reference_count == 1;
+    has_calls |= !is_idle;
+    if (member.is_listed || !is_idle) return false;
+    if (last_session_ == member.session) last_session_ = &owner_;
+    queues_.release_session(*member.session);
+    return true;
+  });
+  NameState::find_state(owner_.peer->routes.get_name())
+      ->start_refresh(RouteSelector::kRefreshInterval / (has_missing_server ? 10 : 1));
+  return has_calls;
+}
+
+void AddressBalancer::release_members() {
+  for (ClientSession* session : list_sessions()) queues_.release_session(*session);
+  members_.clear();
+}
+
+}  // namespace crpc::detail

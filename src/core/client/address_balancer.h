@@ -1,0 +1,83 @@
+#pragma once
+
+#include <vector>
+
+#include "core/client/connection_pool.h"
+
+namespace crpc::detail {
+
+/// Chooses the address of each call of one session, its *owner*. It opens a *member* session for each address
+/// of the owner's name, so each has its own slots, credits and queue.
+///
+/// Under BalancingPolicy::kOrdered the owner is the first member, and the others serve only retries and the
+/// calls that avoid a failing server. Otherwise the owner carries only streams.
+class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
+ public:
+  /// The longest that a call stays queued for one address while another has a better rank.
+  static constexpr Duration kCheckInterval = std::chrono::milliseconds(10);
+
+  /// The arguments outlive every call of a member function. `owner` has a name with a NameState.
+  AddressBalancer(CoreContext& context, CallQueues& queues, ConnectionPool& connections,
+                  ClientSession& owner);
+
+  ClientSession& get_owner() const { return owner_; }
+  /// Returns the member sessions other than the owner.
+  std::vector<ClientSession*> list_sessions() const;
+  /// Returns the session whose queue decides whether the owner can take a call.
+  const ClientSession& get_limiting_session() const;
+
+  /// Returns the session for a new call.
+  ClientSession& select_session(bool is_retry, TimePoint now);
+  /// Moves queued calls to better addresses, and connects to every address. Returns true while a member
+  /// other than the owner has calls, and thus needs another check after kCheckInterval.
+  bool check_members(TimePoint now);
+  /// The server of `session` is down or has refused a handshake. Moves its queued calls, if possible.
+  void handle_unavailable_server(const ClientSession& session);
+  /// Call it before the owner is destroyed.
+  void release_members();
+
+  /// ClientEngine has the balancer on its list of those to check.
+  bool is_scheduled = false;
+
+ private:
+  /// Lower is better.
+  enum class Rank : std::uint8_t { kHealthy, kFailing, kSilent, kUnavailable, kUnlisted };
+  enum class Purpose : std::uint8_t { kNewCall, kRetry, kMove };
+
+  struct Member {
+    ClientSession* session;
+    Address address;
+    bool is_listed = true;
+    /// After a refused handshake, the member is unavailable until then, unless it has a connection.
+    TimePoint unavailable_until{};
+    TimePoint next_connect_time{};
+  };
+
+  struct Choice {
+    Member* member = nullptr;
+    Rank rank = Rank::kUnlisted;
+    bool is_trial = false;
+  };
+
+  bool is_ordered() const { return owner_.options.balancing_policy == BalancingPolicy::kOrdered; }
+  void update_addresses();
+  Rank get_rank(const Member& member, TimePoint now) const;
+  /// The result has no member if the name has no address.
+  Choice choose_member(Purpose purpose, TimePoint now);
+  void move_queued_calls(const Member& source, TimePoint now);
+
+  CoreContext& context_;
+  CallQueues& queues_;
+  ConnectionPool& connections_;
+  ClientSession& owner_;
+  const NameState& name_;
+  /// NameState::get_version at the latest update of `members_`.
+  std::optional<std::uint64_t> name_version_;
+  /// In the order of the name. An unlisted member stays, at the end, until its calls have finished.
+  std::vector<Member> members_;
+  /// Where the next search starts, so that equal members take turns.
+  std::size_t start_index_ = 0;
+  const ClientSession* last_session_;
+};
+
+}  // namespace crpc::detail
