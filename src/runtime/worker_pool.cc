@@ -26,6 +26,8 @@ constexpr Duration kMaxContinuationCredit = std::chrono::seconds(1);
 constexpr Duration kTurnDuration = std::chrono::microseconds(100);
 /// The search for expired calls holds the mutex, so it waits this long for each batch that it has visited.
 constexpr Duration kExpiryIntervalPerBatch = std::chrono::microseconds(1);
+/// A call expires only after the earlier ones of its batch. That may prolong its wait by this part.
+constexpr int kExpiryToleranceDivisor = 16;
 constexpr std::string_view kLateCallMessage =
     "the call waited for a worker thread until it could not meet its deadline";
 
@@ -173,37 +175,47 @@ std::shared_ptr<WorkerPool::Batch> WorkerPool::make_batch(std::span<QueuedCall> 
   auto batch = std::make_shared<Batch>();
   batch->connection_id = calls.front().connection_id;
   batch->enqueue_time = now;
-  batch->calls.reserve(calls.size());
-  for (QueuedCall& queued : calls) {
-    queued.expiry_time = now + compute_max_wait(queued.call.get_deadline() - now);
-    batch->expiry_time = std::min(batch->expiry_time, queued.expiry_time);
-    batch->calls.push_back(std::move(queued));
-  }
+  TimePoint max_expiry_time = TimePoint::min();
+  const auto end = std::ranges::find_if_not(calls, [&](QueuedCall& queued) {
+    const Duration max_wait = compute_max_wait(queued.call.get_deadline() - now);
+    queued.expiry_time = now + max_wait;
+    max_expiry_time = std::max(max_expiry_time, queued.expiry_time);
+    return queued.connection_id == batch->connection_id &&
+           max_expiry_time - queued.expiry_time <=
+               std::max(max_wait, Duration::zero()) / kExpiryToleranceDivisor;
+  });
+  batch->calls.assign(std::make_move_iterator(calls.begin()), std::make_move_iterator(end));
   return batch;
+}
+
+// The workers' counts are read only near the limit, so that their cache lines stay with them.
+std::size_t WorkerPool::count_fitting_calls(std::size_t call_count) {
+  if (enqueued_count_ - claimed_count_ + call_count > max_queued_calls_) {
+    claimed_count_ = 0;
+    for (const Worker& worker : workers_)
+      claimed_count_ += worker.claimed_count.load(std::memory_order_relaxed);
+  }
+  return std::min(call_count, max_queued_calls_ - (enqueued_count_ - claimed_count_));
 }
 
 void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
   if (calls.empty()) return;
   const TimePoint now = read_time(calls.front().call);
   auto& batches = get_thread_object<std::vector<std::shared_ptr<Batch>>>();
-  for (auto first = calls.begin(); first != calls.end();) {
-    const auto end = std::find_if(first, calls.end(), [&](const QueuedCall& queued) {
-      return queued.connection_id != first->connection_id;
-    });
-    batches.push_back(make_batch({std::exchange(first, end), end}, now));
-  }
+  for (std::span<QueuedCall> rest = calls; !rest.empty(); rest = rest.subspan(batches.back()->calls.size()))
+    batches.push_back(make_batch(rest, now));
   calls.clear();
 
   std::vector<ServerCall> refused_calls;
   std::unique_lock lock(mutex_);
   const bool is_stopped = is_stopped_;
   for (std::shared_ptr<Batch>& batch : batches) {
-    const std::size_t free_count = is_stopped ? 0 : max_queued_calls_ - queued_call_count_.load();
+    const std::size_t free_count = is_stopped ? 0 : count_fitting_calls(batch->calls.size());
     for (; batch->calls.size() > free_count; batch->calls.pop_back())
       refused_calls.push_back(std::move(batch->calls.back().call));
     if (batch->calls.empty()) continue;
-    queued_call_count_ += batch->calls.size();
-    schedule_expiry(batch->expiry_time);
+    enqueued_count_ += batch->calls.size();
+    schedule_expiry(batch->calls.front().expiry_time);
     queue_.push_batch(batch->connection_id, batch);
   }
   unlock_and_wake(lock);
@@ -220,18 +232,9 @@ void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
   }
 }
 
-bool WorkerPool::take_call(QueuedCall& queued) {
-  if (std::atomic_ref(queued.is_taken).exchange(true, std::memory_order_relaxed)) return false;
-  queued_call_count_.fetch_sub(1, std::memory_order_relaxed);
-  return true;
-}
-
 WorkerPool::QueuedCall* WorkerPool::claim_call(Batch& batch) {
-  for (std::size_t index = 0;
-       (index = batch.next_index.fetch_add(1, std::memory_order_relaxed)) < batch.calls.size();) {
-    if (batch.continuation || take_call(batch.calls[index])) return &batch.calls[index];
-  }
-  return nullptr;
+  const std::size_t index = batch.next_index.fetch_add(1, std::memory_order_relaxed);
+  return index < batch.calls.size() ? &batch.calls[index] : nullptr;
 }
 
 void WorkerPool::schedule_expiry(TimePoint time) {
@@ -250,19 +253,14 @@ void WorkerPool::refuse_expired_calls(TimePoint scheduled_time) {
     TimePoint next_time = TimePoint::max();
     for (Batch& batch : queue_.get_batches()) {
       min_time += kExpiryIntervalPerBatch;
-      if (batch.expiry_time <= now) {
-        batch.expiry_time = TimePoint::max();
-        for (QueuedCall& queued : batch.calls) {
-          if (queued.expiry_time > now) {
-            batch.expiry_time = std::min(batch.expiry_time, queued.expiry_time);
-          } else if (take_call(queued)) {
-            calls.push_back(std::move(queued.call));
-          }
-        }
-        if (batch.expiry_time == TimePoint::max()) batch.next_index = batch.calls.size();
+      std::size_t index = batch.next_index.load(std::memory_order_relaxed);
+      while (index < batch.calls.size() && batch.calls[index].expiry_time <= now) {
+        if (batch.next_index.compare_exchange_weak(index, index + 1, std::memory_order_relaxed))
+          calls.push_back(std::move(batch.calls[index++].call));
       }
-      next_time = std::min(next_time, batch.expiry_time);
+      if (index < batch.calls.size()) next_time = std::min(next_time, batch.calls[index].expiry_time);
     }
+    enqueued_count_ -= calls.size();
     queue_.remove_exhausted_batches();
     trim_queue();
     expiry_time_ = TimePoint::max();
@@ -276,8 +274,7 @@ bool WorkerPool::trim_queue() {
   if (const bool has_several = queue_.count_callers() > 1;
       has_several != has_several_callers_.load(std::memory_order_relaxed))
     has_several_callers_.store(has_several, std::memory_order_relaxed);
-  // The rest of a batch may have expired.
-  const bool has_work = (!queue_.empty() && queued_call_count_.load() > 0) || !continuations_.empty();
+  const bool has_work = !queue_.empty() || !continuations_.empty();
   has_queued_calls_.store(has_work, std::memory_order_relaxed);
   return has_work;
 }
@@ -307,9 +304,10 @@ std::shared_ptr<WorkerPool::Batch> WorkerPool::select_batch(Worker& worker) {
 
 WorkerPool::QueuedCall* WorkerPool::dequeue_call(Worker& worker, std::shared_ptr<Batch>& batch) {
   thread_local TimePoint turn_end_time;
-  const bool continues_batch = batch && !has_continuations_.load(std::memory_order_relaxed) &&
-                               (!has_several_callers_.load(std::memory_order_relaxed) ||
-                                std::chrono::steady_clock::now() < turn_end_time);
+  worker.claim_time = std::chrono::steady_clock::now();
+  const bool continues_batch =
+      batch && !has_continuations_.load(std::memory_order_relaxed) &&
+      (worker.claim_time < turn_end_time || !has_several_callers_.load(std::memory_order_relaxed));
   if (QueuedCall* queued = continues_batch ? claim_call(*batch) : nullptr) return queued;
   batch.reset();
   std::unique_lock lock(mutex_);
@@ -338,7 +336,8 @@ WorkerPool::QueuedCall* WorkerPool::dequeue_call(Worker& worker, std::shared_ptr
     }
   }
   unlock_and_wake(lock);
-  turn_end_time = std::chrono::steady_clock::now() + kTurnDuration;
+  worker.claim_time = std::chrono::steady_clock::now();
+  turn_end_time = worker.claim_time + kTurnDuration;
   return queued;
 }
 
@@ -350,18 +349,20 @@ void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
   if (should_wake) condition_.notify_one();
 }
 
-void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, const Batch& batch) {
+void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, const Batch& batch,
+                               TimePoint now) {
   Worker& worker = workers_[worker_index];
   WorkerHandler* previous = std::exchange(worker.previous_handler, nullptr);
   if (batch.continuation) {
-    worker.previous_start_time = read_time(*batch.clock_call);
+    worker.previous_start_time = now;
     worker.uncharged_work = WorkKind::kContinuation;
     return batch.continuation(true);
   }
+  worker.claimed_count.store(worker.claimed_count.load(std::memory_order_relaxed) + 1,
+                             std::memory_order_relaxed);
   ServerCall call = std::move(queued.call);
   WorkerHandler& target = queued.handlers[worker_index];
   const TimePoint enqueue_time = batch.enqueue_time;
-  const TimePoint now = read_time(call);
   // The worker was busy since the previous start if this call was already queued then.
   if (previous != nullptr && enqueue_time <= worker.previous_start_time)
     previous->handler_time = smooth_handler_time(previous->handler_time, now - worker.previous_start_time);
@@ -396,7 +397,8 @@ void WorkerPool::run_queued_call(std::size_t worker_index) {
   current_worker_index = worker_index;
   std::shared_ptr<Batch> batch;
   if (QueuedCall* queued = dequeue_call(workers_[worker_index], batch))
-    dispatch_call(worker_index, *queued, *batch);
+    dispatch_call(worker_index, *queued, *batch,
+                  read_time(batch->continuation ? *batch->clock_call : queued->call));
   if (!has_queued_calls()) workers_[worker_index].uncharged_work = WorkKind::kNone;
 }
 
@@ -405,7 +407,7 @@ void WorkerPool::run_worker(std::size_t worker_index) {
   current_worker_index = worker_index;
   std::shared_ptr<Batch> batch;
   while (QueuedCall* queued = dequeue_call(workers_[worker_index], batch)) {
-    dispatch_call(worker_index, *queued, *batch);
+    dispatch_call(worker_index, *queued, *batch, workers_[worker_index].claim_time);
   }
 }
 

@@ -67,6 +67,8 @@ class WorkerPool {
     WorkerHandler* previous_handler = nullptr;
     /// Of the previous call or continuation.
     TimePoint previous_start_time;
+    /// The real time at which dequeue_call returned its latest call.
+    TimePoint claim_time;
     /// The work since `previous_start_time` that `call_credit` does not include yet.
     WorkKind uncharged_work = WorkKind::kNone;
     /// The run time of continuations minus that of calls. A call runs next if it is positive.
@@ -75,6 +77,8 @@ class WorkerPool {
     TimePoint oldest_enqueue_time;
     /// Set if the previous call was refused. That does not end the turn of its connection.
     std::optional<std::uint64_t> refused_connection_id;
+    /// The calls that it has claimed. Other threads only read it.
+    std::atomic<std::size_t> claimed_count{0};
   };
 
   struct QueuedCall {
@@ -83,12 +87,11 @@ class WorkerPool {
     std::uint64_t connection_id = 0;
     /// From this time on, the call cannot finish.
     TimePoint expiry_time{};
-    /// Set atomically by the thread that removes `call`.
-    bool is_taken = false;
     CallMemory memory{};
   };
 
-  /// Consecutive calls of one connection. Workers claim them one by one, without the mutex.
+  /// Consecutive calls of one connection, in about the order of their expiry. Workers claim them one by one,
+  /// without the mutex.
   struct Batch : ListHook<Batch> {
     bool is_exhausted() const { return next_index.load(std::memory_order_relaxed) >= calls.size(); }
 
@@ -98,8 +101,6 @@ class WorkerPool {
     const ServerCall* clock_call = nullptr;
     std::uint64_t connection_id = 0;
     TimePoint enqueue_time;
-    /// No call that is left expires earlier. Guarded by the mutex.
-    TimePoint expiry_time = TimePoint::max();
     std::atomic<std::size_t> next_index{0};
   };
 
@@ -108,12 +109,12 @@ class WorkerPool {
   void collect_call(ServerCall& call, WorkerHandler* handlers);
   /// Empties `calls`. Refuses those that exceed the queue's limit, or all after stop.
   void enqueue_calls(std::vector<QueuedCall>& calls);
-  /// Moves `calls`, which are of one connection, to a new batch.
+  /// Moves the first of `calls`, and those that may share its batch, to a new batch.
   static std::shared_ptr<Batch> make_batch(std::span<QueuedCall> calls, TimePoint now);
+  /// Returns how many of `call_count` new calls fit the queue. Requires the mutex.
+  std::size_t count_fitting_calls(std::size_t call_count);
   /// Returns null once every call of `batch` is taken.
-  QueuedCall* claim_call(Batch& batch);
-  /// Returns false if another thread has taken `queued`.
-  bool take_call(QueuedCall& queued);
+  static QueuedCall* claim_call(Batch& batch);
   /// Makes the calling endpoint run refuse_expired_calls at `time`, unless one does so earlier. Requires the
   /// mutex.
   void schedule_expiry(TimePoint time);
@@ -129,7 +130,7 @@ class WorkerPool {
   /// Releases `lock`, and wakes a worker if a call is queued and no other worker is about to wake.
   void unlock_and_wake(std::unique_lock<std::mutex>& lock);
   /// Runs or refuses a claimed call.
-  void dispatch_call(std::size_t worker_index, QueuedCall& queued, const Batch& batch);
+  void dispatch_call(std::size_t worker_index, QueuedCall& queued, const Batch& batch, TimePoint now);
   void run_worker(std::size_t worker_index);
 
   const std::size_t thread_count_;
@@ -144,6 +145,9 @@ class WorkerPool {
   std::deque<std::shared_ptr<Batch>> continuations_;
   /// When refuse_expired_calls runs next.
   TimePoint expiry_time_ = TimePoint::max();
+  /// The calls that were ever queued and have not expired, and an earlier sum of Worker::claimed_count.
+  std::size_t enqueued_count_ = 0;
+  std::size_t claimed_count_ = 0;
   std::size_t idle_worker_count_ = 0;
   /// A worker is spinning or was notified, and will look at the queue.
   bool is_wake_pending_ = false;
@@ -153,8 +157,6 @@ class WorkerPool {
   /// Every worker reads these two before each call.
   alignas(64) std::atomic<bool> has_continuations_{false};
   std::atomic<bool> has_several_callers_{false};
-  /// The calls of `queue_` that are not taken.
-  alignas(64) std::atomic<std::size_t> queued_call_count_{0};
 };
 
 }  // namespace crpc::detail

@@ -40,11 +40,12 @@ void AdmissionController::charge_batch(ServerConnection& connection, TimePoint s
 }
 
 bool AdmissionController::refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method) {
+  constexpr int kBatchCostRatio = 8;
   const Duration batch_cost = batch_cost_.get_cost();
   // The client would then be idle for longer than a queue of a few batches lasts.
-  if (now_ - arrival_time_ <= RetrySchedule::kSpacingFactor * batch_cost) return false;
+  if (now_ - arrival_time_ <= kBatchCostRatio * batch_cost) return false;
   // One refusal tells the client its retry time. A further one saves only its handler, if that matters.
-  if (now_ < connection.retry_time) return method.inline_time >= batch_cost / RetrySchedule::kSpacingFactor;
+  if (now_ < connection.retry_time) return method.inline_time >= batch_cost / kBatchCostRatio;
   connection.retry_time = shared_state_.retries.reserve_time(batch_cost, now_);
   socket_limiter_.record_backlog(connection.retry_time);
   return true;

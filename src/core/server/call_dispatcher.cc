@@ -111,7 +111,8 @@ inline RefusalReason CallDispatcher::check_admission(MethodId method, Registered
                       : RefusalReason::kNone;
 }
 
-bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
+[[gnu::always_inline]] inline bool CallDispatcher::admit_after_deferral(RegisteredMethod& target,
+                                                                        const CallParameters& parameters) {
   return call_.continue_after_deferral() && !is_at_deferral_limit(get_method(parameters)) &&
          (target.estimate_response_bytes() == 0 ||
           admission_.has_response_memory(get_connection(), target)) &&

@@ -1,5 +1,7 @@
 #include "core/server/held_call_queue.h"
 
+#include <bit>
+
 namespace crpc::detail {
 
 HeldCallQueue::HeldCallQueue(CoreContext& context, ServerMemory& memory, ConnectionTable& connections,
@@ -39,25 +41,39 @@ std::uint64_t HeldCallQueue::get_acknowledged_sequence() {
   return sequence;
 }
 
-inline HeldCallId HeldCallQueue::hold_inline_call() {
+[[gnu::always_inline]] inline HeldCallId HeldCallQueue::hold_inline_call() {
   ServerConnection& connection = *replies_.get_connection();
   const TimePoint now = admission_.get_time();
   const AckQueue::Serial ack_serial = get_state().acks.add_call(now);
   const CallLifetime lifetime = call_.get_lifetime();
-  Call& call = calls_.append_element();
-  call.connection_id = connection.id;
-  call.sequence = call_.get_sequence();
-  call.hold_time = now;
-  call.arrival_time = lifetime.arrival_time;
-  call.deadline = lifetime.deadline;
-  call.method = call_.method;
-  call.ack_serial = ack_serial;
-  call.is_response_discardable = lifetime.is_response_discardable;
-  call.is_held = true;
+  const HeldCallId id = next_id_++;
+  const auto continues_run = [&](const Run& run) {
+    return id - run.first_id < Run::kMaxCallCount && run.connection_id == connection.id &&
+           call_.get_sequence() - run.first_sequence == id - run.first_id && run.method == call_.method &&
+           run.ack_serial == ack_serial && run.lifetime.arrival_time == lifetime.arrival_time &&
+           run.lifetime.deadline == lifetime.deadline &&
+           run.lifetime.is_response_discardable == lifetime.is_response_discardable && run.held_mask != 0;
+  };
+  if (runs_.empty() || !continues_run(runs_.back())) {
+    // A copy of a temporary would stall store forwarding.
+    Run& run = runs_.append_element();
+    run.connection_id = connection.id;
+    run.first_id = id;
+    run.first_sequence = call_.get_sequence();
+    run.held_mask = 0;
+    run.hold_time = now;
+    run.lifetime.arrival_time = lifetime.arrival_time;
+    run.lifetime.deadline = lifetime.deadline;
+    run.lifetime.is_response_discardable = lifetime.is_response_discardable;
+    run.method = call_.method;
+    run.ack_serial = ack_serial;
+    run.success_count = 0;
+  }
+  runs_.back().held_mask |= std::uint64_t{1} << (id - runs_.back().first_id);
   connection.side_table.add_held_call();
   memory_.charge_bytes(SideTable::kCallReserveBytes);
   call_.mark_held();
-  return first_id_ + calls_.size() - 1;
+  return id;
 }
 
 HeldCallId HeldCallQueue::hold_call(ServerCall& call) {
@@ -69,9 +85,7 @@ HeldCallId HeldCallQueue::hold_call(ServerCall& call) {
     release_context(call);
     return id;
   }
-  const HeldCallId id = first_id_ + calls_.size();
-  calls_.push_back({});
-  remove_finished_calls();
+  const HeldCallId id = next_id_++;
   deferred_calls_.emplace(id, Deferred{replies_.get_connection()->id, std::move(call)});
   call_.get_entry()->was_held = true;
   return id;
@@ -79,6 +93,10 @@ HeldCallId HeldCallQueue::hold_call(ServerCall& call) {
 
 void HeldCallQueue::withhold_response(ResponseGroupId group_id, ByteView response) {
   WithheldResponses& responses = context_.thread->response_groups.find_or_add_responses(group_id, *this);
+  if (responses.calls.empty()) [[unlikely]] {
+    responses.calls.reserve(std::exchange(group_call_count_, 0));
+    responses.bytes.reserve(std::exchange(group_bytes_, 0));
+  }
   responses.bytes.insert(responses.bytes.end(), response.begin(), response.end());
   responses.calls.emplace_back() = {hold_inline_call(), response.size()};
 }
@@ -92,25 +110,43 @@ void HeldCallQueue::queue_responses(WithheldResponses responses) {
   get_signal()->raise_signal();
 }
 
-inline void HeldCallQueue::remove_finished_calls() {
-  for (; !calls_.empty() && !calls_.front().is_held; calls_.pop_front()) ++first_id_;
+inline std::optional<std::size_t> HeldCallQueue::find_run(HeldCallId id) const {
+  if (runs_.empty() || id < runs_.front().first_id) return std::nullopt;
+  std::size_t index = 0;
+  if (runs_.size() > 1 && runs_[1].first_id <= id) [[unlikely]] {
+    const auto is_not_after = [&](std::size_t candidate) { return runs_[candidate].first_id <= id; };
+    std::size_t end = runs_.size();
+    while (end - index > 1) (is_not_after((index + end) / 2) ? index : end) = (index + end) / 2;
+  }
+  const std::uint64_t offset = id - runs_[index].first_id;
+  if (offset >= Run::kMaxCallCount || ((runs_[index].held_mask >> offset) & 1) == 0) return std::nullopt;
+  return index;
 }
 
-inline RegisteredMethod& HeldCallQueue::release_call(Call& call) {
-  call.is_held = false;
-  remove_finished_calls();
-  memory_.refund_bytes(SideTable::kCallReserveBytes);
-  admission_.get_deferred_calls().refund_amount(1);
-  if (resumed_target_ == nullptr || resumed_method_ != call.method) {
-    resumed_method_ = call.method;
-    resumed_target_ = &methods_.get_entry(call.method);
+inline void HeldCallQueue::release_calls(Run& run, HeldCallId first_id, std::uint32_t call_count) {
+  run.held_mask &= ~(UINT64_MAX >> (Run::kMaxCallCount - call_count) << (first_id - run.first_id));
+  memory_.refund_bytes(call_count * SideTable::kCallReserveBytes);
+  admission_.get_deferred_calls().refund_amount(call_count);
+  if (resumed_target_ == nullptr || resumed_method_ != run.method) {
+    resumed_method_ = run.method;
+    resumed_target_ = &methods_.get_entry(run.method);
     call_.set_target(*resumed_target_);
   }
-  --resumed_target_->deferred_call_count;
-  return *resumed_target_;
+  resumed_target_->deferred_call_count -= call_count;
 }
 
-bool HeldCallQueue::select_connection(std::uint64_t connection_id) {
+void HeldCallQueue::finish_run(const Run& run) {
+  if (run.success_count > 0) {
+    resumed_target_->record_deferred_success(
+        {run.connection_id, run.lifetime.arrival_time, run.lifetime.deadline, run.success_count},
+        answer_time_);
+  }
+  while (!runs_.empty() && runs_.front().held_mask == 0) runs_.pop_front();
+}
+
+inline bool HeldCallQueue::select_connection(std::uint64_t connection_id) {
+  if (resumed_connection_ != nullptr && resumed_connection_->id == connection_id) [[likely]]
+    return true;
   ServerConnection* const connection = connections_.find_connection(connection_id);
   if (connection == nullptr) return false;
   if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
@@ -119,28 +155,60 @@ bool HeldCallQueue::select_connection(std::uint64_t connection_id) {
   return true;
 }
 
-[[gnu::always_inline]] inline void HeldCallQueue::resume_call(Call& call, const Handler& handler) {
-  RegisteredMethod& target = release_call(call);
-  const bool is_selected = resumed_connection_ != nullptr && resumed_connection_->id == call.connection_id;
-  if (!is_selected && !select_connection(call.connection_id)) return;
-  ServerConnection& connection = *resumed_connection_;
-  connection.side_table.remove_held_call();
-  const AckQueue::Serial ack_serial = call.ack_serial;
-  const std::uint64_t sequence = call.sequence;
-  const TimePoint arrival_time = call.arrival_time;
-  call_.set_held_call(call.method, {arrival_time, call.deadline, call.is_response_discardable});
-  if (call_.run_handler(handler, sequence, {})) [[likely]] {
-    target.statistics->count_calls(Status::kOk);
-    target.record_deferred_success({connection.id, arrival_time, call_.deadline}, answer_time_);
-  } else if (SideEntry* entry = connection.side_table.find_entry(sequence)) {
-    entry->was_held = true;
+// A handler may hold another call, which moves the runs.
+[[gnu::always_inline]] inline void HeldCallQueue::resume_call(std::size_t run_index, HeldCallId id,
+                                                              const Handler& handler) {
+  Run& run = runs_[run_index];
+  release_calls(run, id, 1);
+  if (select_connection(run.connection_id)) [[likely]] {
+    ServerConnection& connection = *resumed_connection_;
+    connection.side_table.remove_held_call();
+    const AckQueue::Serial ack_serial = run.ack_serial;
+    const std::uint64_t sequence = run.first_sequence + (id - run.first_id);
+    call_.set_held_call(run.method, run.lifetime);
+    if (call_.run_handler(handler, sequence, {})) [[likely]] {
+      resumed_target_->statistics->count_calls(Status::kOk);
+      ++runs_[run_index].success_count;
+    } else if (SideEntry* entry = connection.side_table.find_entry(sequence)) {
+      entry->was_held = true;
+    }
+    connection.held_calls->acks.remove_call(ack_serial);
   }
-  connection.held_calls->acks.remove_call(ack_serial);
+  if (runs_[run_index].held_mask == 0) finish_run(runs_[run_index]);
+}
+
+std::size_t HeldCallQueue::write_responses(std::span<const WithheldResponses::Call> calls,
+                                           const std::byte*& bytes) {
+  const HeldCallId first_id = calls.front().id;
+  const std::optional<std::size_t> run_index = find_run(first_id);
+  if (!run_index || !select_connection(runs_[*run_index].connection_id)) return 0;
+  Run& run = runs_[*run_index];
+  ServerConnection& connection = *resumed_connection_;
+  const std::uint64_t offset = first_id - run.first_id;
+  const auto held_count = static_cast<std::size_t>(std::countr_one(run.held_mask >> offset));
+  // The datagram size may have shrunk since the responses were stored.
+  const std::size_t max_response_bytes = connection.channel.get_small_message_limit();
+  std::uint32_t count = 0;
+  for (const auto& [id, response_bytes] : calls.first(std::min(calls.size(), held_count))) {
+    if (id != first_id + count || response_bytes > max_response_bytes) break;
+    replies_.write_new_answer(run.first_sequence + offset + count++, AnswerKind::kResponse,
+                              {std::exchange(bytes, bytes + response_bytes), response_bytes});
+  }
+  if (count == 0) return 0;
+  for (std::uint32_t index = 0; index < count; ++index) {
+    connection.side_table.remove_held_call();
+    connection.held_calls->acks.remove_call(run.ack_serial);
+  }
+  release_calls(run, first_id, count);
+  resumed_target_->statistics->count_calls(Status::kOk, count);
+  run.success_count += count;
+  if (run.held_mask == 0) finish_run(run);
+  return count;
 }
 
 void HeldCallQueue::answer_call(HeldCallId id, const Handler& respond) {
-  if (Call* call = find_call(id)) [[likely]]
-    return resume_call(*call, respond);
+  if (const std::optional<std::size_t> run_index = find_run(id)) [[likely]]
+    return resume_call(*run_index, id, respond);
   const auto node = deferred_calls_.extract(id);
   CRPC_ASSERT(node);
   // It is empty if the connection had ended when the call became late.
@@ -148,10 +216,14 @@ void HeldCallQueue::answer_call(HeldCallId id, const Handler& respond) {
 }
 
 void HeldCallQueue::abort_call(HeldCallId id) {
-  Call* const call = find_call(id);
-  if (call != nullptr) release_call(*call);
+  const std::optional<std::size_t> run_index = find_run(id);
   const std::uint64_t connection_id =
-      call != nullptr ? call->connection_id : deferred_calls_.at(id).connection_id;
+      run_index ? runs_[*run_index].connection_id : deferred_calls_.at(id).connection_id;
+  if (run_index) {
+    Run& run = runs_[*run_index];
+    release_calls(run, id, 1);
+    if (run.held_mask == 0) finish_run(run);
+  }
   resumed_connection_ = nullptr;
   if (ServerConnection* connection = connections_.find_connection(connection_id)) {
     replies_.send_close(*connection);
@@ -171,27 +243,34 @@ void HeldCallQueue::send_answers() {
     groups.swap(queued_responses_);
     has_queued_responses_.store(false);
   }
-  ByteView response;
-  const Handler respond = [&response](ServerCall call) { call.respond(response); };
   for (const WithheldResponses& group : groups) {
-    const std::byte* cursor = group.bytes.data();
-    for (const auto& [id, response_bytes] : group.calls) {
-      response = {std::exchange(cursor, cursor + response_bytes), response_bytes};
-      answer_call(id, respond);
+    group_call_count_ = group.calls.size();
+    group_bytes_ = group.bytes.size();
+    const std::byte* bytes = group.bytes.data();
+    for (std::span calls = group.calls; !calls.empty();) {
+      const std::size_t count = write_responses(calls, bytes);
+      if (count == 0) {
+        const ByteView response(bytes, calls.front().response_bytes);
+        bytes += response.size();
+        answer_call(calls.front().id, [response](ServerCall call) { call.respond(response); });
+      }
+      calls = calls.subspan(std::max<std::size_t>(count, 1));
     }
   }
 }
 
 void HeldCallQueue::defer_late_calls(TimePoint receive_horizon) {
   const auto has_late_call = [&] {
-    return !calls_.empty() && calls_.front().hold_time + kMaxHoldDuration <= receive_horizon;
+    return !runs_.empty() && runs_.front().hold_time + kMaxHoldDuration <= receive_horizon;
   };
   if (!has_late_call()) return;
   Deferred* deferred = nullptr;
   const Handler defer_call = [&deferred](ServerCall call) { deferred->call = std::move(call); };
   while (has_late_call()) {
-    deferred = &deferred_calls_.emplace(first_id_, Deferred{calls_.front().connection_id, {}}).first->second;
-    resume_call(calls_.front(), defer_call);
+    const Run& run = runs_.front();
+    const HeldCallId id = run.first_id + static_cast<HeldCallId>(std::countr_zero(run.held_mask));
+    deferred = &deferred_calls_.emplace(id, Deferred{run.connection_id, {}}).first->second;
+    answer_call(id, defer_call);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -53,21 +54,24 @@ class HeldCallQueue final : public HeldCalls {
   }
   TimePoint get_next_deadline() const {
     if (get_signal()->is_raised()) return TimePoint{};
-    return calls_.empty() ? TimePoint::max() : calls_.front().hold_time + kMaxHoldDuration;
+    return runs_.empty() ? TimePoint::max() : runs_.front().hold_time + kMaxHoldDuration;
   }
 
  private:
-  struct Call {
+  /// Calls of one packet with consecutive ids and sequences, and equal parameters.
+  struct Run {
+    static constexpr std::uint64_t kMaxCallCount = 64;
+
     std::uint64_t connection_id = 0;
-    std::uint64_t sequence = 0;
+    HeldCallId first_id = 0;
+    std::uint64_t first_sequence = 0;
+    /// A call's bit is cleared once it is answered, aborted or in `deferred_calls_`.
+    std::uint64_t held_mask = 0;
     TimePoint hold_time;
-    TimePoint arrival_time;
-    TimePoint deadline;
+    CallLifetime lifetime;
     MethodId method = 0;
     AckQueue::Serial ack_serial = 0;
-    bool is_response_discardable = false;
-    /// False once the call is answered, aborted or in `deferred_calls_`.
-    bool is_held = false;
+    std::uint32_t success_count = 0;
   };
   struct Deferred {
     std::uint64_t connection_id;
@@ -77,16 +81,17 @@ class HeldCallQueue final : public HeldCalls {
   /// Returns the state of the connection whose reply is open.
   HeldCallState& get_state() const;
   HeldCallId hold_inline_call();
-  /// Returns null if `id` is in `deferred_calls_`.
-  Call* find_call(HeldCallId id) const {
-    return id - first_id_ < calls_.size() && calls_[id - first_id_].is_held ? &calls_[id - first_id_]
-                                                                            : nullptr;
-  }
-  /// Removes `call` from the queue, and returns its method. `call` stays readable until another call is held.
-  RegisteredMethod& release_call(Call& call);
-  void remove_finished_calls();
-  /// Releases `call`, and runs `handler` with it unless its connection has ended.
-  void resume_call(Call& call, const Handler& handler);
+  /// Returns the index of the run that holds `id`, or nothing if `id` is in `deferred_calls_`.
+  std::optional<std::size_t> find_run(HeldCallId id) const;
+  /// Refunds what `call_count` calls of `run` were charged, from `first_id` on. Requires that they are held.
+  void release_calls(Run& run, HeldCallId first_id, std::uint32_t call_count);
+  /// Follows the release of the last call of `run`.
+  void finish_run(const Run& run);
+  /// Releases the call `id`, and runs `handler` with it unless its connection has ended.
+  void resume_call(std::size_t run_index, HeldCallId id, const Handler& handler);
+  /// Writes the leading `calls` that one run holds, and advances `bytes` past their responses. Returns their
+  /// number, or zero if the first needs answer_call.
+  std::size_t write_responses(std::span<const WithheldResponses::Call> calls, const std::byte*& bytes);
   /// Opens the reply to a connection, and points `call_` to it. Returns false if it has ended.
   bool select_connection(std::uint64_t connection_id);
   void send_answers();
@@ -100,11 +105,14 @@ class HeldCallQueue final : public HeldCalls {
   MethodSet& methods_;
   InlineCall& call_;
 
-  /// The first one is held, and has `first_id_`.
-  RingQueue<Call> calls_;
-  HeldCallId first_id_ = 0;
+  /// In order of id. The first one has a held call.
+  RingQueue<Run> runs_;
+  HeldCallId next_id_ = 0;
   std::unordered_map<HeldCallId, Deferred> deferred_calls_;
   bool has_new_calls_ = false;
+  /// The size of the latest group, which the next one reserves.
+  std::size_t group_call_count_ = 0;
+  std::size_t group_bytes_ = 0;
   /// Of the latest resumed call in the current run_pending_work, or null.
   ServerConnection* resumed_connection_ = nullptr;
   RegisteredMethod* resumed_target_ = nullptr;
