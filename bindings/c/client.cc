@@ -1,7 +1,6 @@
 // Errors, credentials, clients and sessions of the C API.
 
 #include <cstring>
-#include <set>
 
 #include "handles.h"
 
@@ -10,13 +9,6 @@ using crpc::c::create_handle;
 using crpc::c::require_argument;
 
 namespace {
-
-/// A RetryOptions::is_idempotent that can be extended.
-struct MethodSet {
-  bool operator()(crpc::MethodId method) const { return methods.contains(method); }
-
-  std::set<crpc::MethodId> methods;
-};
 
 crpc_error out_of_memory_error{"out of memory"};
 
@@ -260,11 +252,7 @@ void crpc_retry_options_set_resolution_timeout_ns(crpc_retry_options* options,
 }
 
 crpc_error* crpc_retry_options_add_idempotent_method(crpc_retry_options* options, uint64_t method) {
-  return catch_errors([&] {
-    crpc::MethodPredicate& predicate = require_argument(options, "options")->value.is_idempotent;
-    if (predicate == nullptr) predicate = MethodSet();
-    predicate.target<MethodSet>()->methods.insert(method);
-  });
+  return catch_errors([&] { require_argument(options, "options")->idempotent_methods.push_back(method); });
 }
 
 void crpc_retry_options_destroy(crpc_retry_options* options) { delete options; }
@@ -272,7 +260,9 @@ void crpc_retry_options_destroy(crpc_retry_options* options) { delete options; }
 crpc_error* crpc_make_retrying_session(crpc_session* session, const crpc_retry_options* options,
                                        crpc_session** retrying_session) {
   return create_handle(retrying_session, "retrying_session", [&] {
-    return crpc::make_retrying_session(require_argument(session, "session")->value,
-                                       options != nullptr ? options->value : crpc::RetryOptions{});
+    const crpc_retry_options defaults{};
+    const crpc_retry_options& chosen = options != nullptr ? *options : defaults;
+    return crpc::make_retrying_session(require_argument(session, "session")->value, chosen.value,
+                                       chosen.idempotent_methods);
   });
 }

@@ -47,6 +47,7 @@ struct crpc_session {
 
 struct crpc_retry_options {
   crpc::RetryOptions value;
+  std::vector<crpc::MethodId> idempotent_methods{};
 };
 
 struct crpc_call_options {

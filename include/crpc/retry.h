@@ -1,13 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
+#include <span>
 
 #include "crpc/session.h"
 
 namespace crpc {
 
-using MethodPredicate = std::function<bool(MethodId method)>;
+using MethodPredicate = bool (*)(MethodId method);
 
 struct RetryOptions {
   /// Attempts of one call, the first included: at least 1.
@@ -41,6 +41,9 @@ void validate_options(const RetryOptions& options);
 /// A call completes with the result of its last attempt or, if that is unknown, with its resolution: at the
 /// latest `resolution_timeout` after the deadline. Cancelling or closing ends the backoff and that wait.
 /// The result has the thread safety of `session`, and closing it closes `session`. Throws Error.
-[[nodiscard]] Session make_retrying_session(const Session& session, const RetryOptions& options = {});
+///
+/// `idempotent_methods` is copied, and adds to those of `options.is_idempotent`.
+[[nodiscard]] Session make_retrying_session(const Session& session, const RetryOptions& options = {},
+                                            std::span<const MethodId> idempotent_methods = {});
 
 }  // namespace crpc

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
+#include <vector>
 
 #include "crpc/retry.h"
 #include "endpoint/retry_budget.h"
@@ -12,8 +14,10 @@ namespace crpc::detail {
 class RetryPolicy {
  public:
   /// Without `budget` the session has one of its own.
-  RetryPolicy(const RetryOptions& options, std::shared_ptr<RetryBudget> budget)
+  RetryPolicy(const RetryOptions& options, std::span<const MethodId> idempotent_methods,
+              std::shared_ptr<RetryBudget> budget)
       : options_(options),
+        idempotent_methods_(idempotent_methods.begin(), idempotent_methods.end()),
         budget_(budget ? std::move(budget)
                        : std::make_shared<RetryBudget>(options.budget_ratio, options.budget_burst)) {}
 
@@ -23,7 +27,8 @@ class RetryPolicy {
   /// True if a call to `method` may be repeated although `resolution` leaves its outcome unknown.
   bool is_repeatable(MethodId method, const CallResult& resolution) const {
     return (resolution.status == Status::kSessionReset || resolution.status == Status::kServerRestarted) &&
-           options_.is_idempotent != nullptr && options_.is_idempotent(method);
+           (std::ranges::count(idempotent_methods_, method) != 0 ||
+            (options_.is_idempotent != nullptr && options_.is_idempotent(method)));
   }
 
   /// Thread-safe, unlike the members below.
@@ -43,6 +48,7 @@ class RetryPolicy {
   Duration get_backoff(std::uint32_t attempt_count) const;
 
   const RetryOptions options_;
+  const std::vector<MethodId> idempotent_methods_;
   const std::shared_ptr<RetryBudget> budget_;
   std::uint32_t waiting_call_count_ = 0;
 };

@@ -18,11 +18,13 @@ namespace detail {
 
 class RetryingSession final : public SessionBackend, public std::enable_shared_from_this<RetryingSession> {
  public:
-  RetryingSession(const Session& session, const RetryOptions& options)
+  RetryingSession(const Session& session, const RetryOptions& options,
+                  std::span<const MethodId> idempotent_methods)
       : session_(session),
         backend_(session.get_backend()),
         resolution_timeout_(options.resolution_timeout),
-        policy_(options, backend_.share_retry_budget(options.budget_ratio, options.budget_burst)) {}
+        policy_(options, idempotent_methods,
+                backend_.share_retry_budget(options.budget_ratio, options.budget_burst)) {}
 
   CallId submit_call(const Submission& submission, const CallOptions& options,
                      CallCallback&& callback) override {
@@ -380,9 +382,10 @@ void intrusive_ptr_release(RetriedCall* call) {
 
 }  // namespace detail
 
-Session make_retrying_session(const Session& session, const RetryOptions& options) {
+Session make_retrying_session(const Session& session, const RetryOptions& options,
+                              std::span<const MethodId> idempotent_methods) {
   validate_options(options);
-  return Session(std::make_shared<detail::RetryingSession>(session, options));
+  return Session(std::make_shared<detail::RetryingSession>(session, options, idempotent_methods));
 }
 
 }  // namespace crpc

@@ -114,10 +114,26 @@ TEST_F(ShardedTest, CallWaitsWhileAnotherServiceHasTheAddressOfThePrimary) {
   EXPECT_LT(answer_count, 100U);
 }
 
+TEST_F(ShardedTest, SeedsThatDoNotResolveYetAreLookedUpAgain) {
+  start_cluster();
+  const ServerName seeds = simulation_.resolve_name("bank");
+  EXPECT_THAT([&] { ShardedSession(client_.get_endpoint(), seeds, kBankService, {.open_timeout = 1s}); },
+              ThrowsMessage<Error>(HasSubstr("no DNS record")));
+  const Session session =
+      ShardedSession(client_.get_endpoint(), seeds, kBankService, {.shard_count = 1}).get_shard(0);
+  EXPECT_THAT(session.call_blocking(1, ByteView()).get_error_message(), HasSubstr("no DNS record"));
+  const TrackedCall& call = submit_command(session, {.timeout = 10s});
+  simulation_.run_for(2s);
+  simulation_.set_dns_record("bank", get_machines().get_seeds().get_addresses());
+  expect_success(call);
+}
+
 TEST_F(ShardedTest, InvalidOptionsAreRefused) {
   start_cluster();
   EXPECT_THAT([&] { open_session({.session = {.pin_incarnation = true}}); },
               ThrowsMessage<Error>(HasSubstr("pin_incarnation")));
+  EXPECT_THAT([&] { open_session({.session = {.balancing_policy = BalancingPolicy::kFewestOutstanding}}); },
+              ThrowsMessage<Error>(HasSubstr("balancing_policy")));
   EXPECT_THAT([&] { open_session({.shard_count = UINT32_MAX}); },
               ThrowsMessage<Error>(HasSubstr("shard_count is 4294967295, but must be at most")));
   EXPECT_THROW(ShardedSession().get_shard_for_key(1), Error);

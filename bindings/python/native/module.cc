@@ -152,8 +152,7 @@ SessionHandle add_retries(const SessionHandle& handle, py::handle max_attempts, 
   set_duration_option(options.resolution_timeout, resolution_timeout, "resolution_timeout");
   std::vector<MethodId> methods;
   for (const py::handle method : idempotent_methods) methods.push_back(convert_method(method));
-  options.is_idempotent = [methods](MethodId method) { return std::ranges::count(methods, method) != 0; };
-  return {handle.client, make_retrying_session(handle.session, options)};
+  return {handle.client, make_retrying_session(handle.session, options, methods)};
 }
 
 void define_session(py::module_& module) {
