@@ -114,11 +114,11 @@ void UdpSocket::configure_buffers(const EndpointOptions& options) {
   if (std::min(receive_bytes, send_bytes) < requested_bytes && api_.claim_buffer_warning()) {
     options.log(
         LogLevel::kWarning,
-        fmt::format(
-            "tuning.socket_buffer_bytes is {0}, but the kernel caps the receive buffer at {1} "
-            "bytes and the send buffer at {2}, so bursts cause retransmissions; raise the limits with "
-            "\"sysctl -w net.core.rmem_max={0} net.core.wmem_max={0}\"",
-            requested_bytes, receive_bytes, send_bytes));
+        fmt::format("tuning.socket_buffer_bytes is {0}, but the kernel caps the receive buffer at {1} "
+                    "bytes and the send buffer at {2}, so bursts cause retransmissions and large responses "
+                    "are slower; raise the limits with "
+                    "\"sysctl -w net.core.rmem_max={0} net.core.wmem_max={0}\"",
+                    requested_bytes, receive_bytes, send_bytes));
   }
 }
 

@@ -362,10 +362,10 @@ void ClientConnection::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now
   link_->scheduler.send_bulk_batch(max_pull_bytes, now);
 }
 
-std::size_t ClientConnection::get_pulled_bytes() const {
-  return state_ <= State::kRetiring && is_server_answering()
-             ? link_->exchange.get_transfers().get_pulled_bytes()
-             : 0;
+std::size_t ClientConnection::compute_pull_charge() const {
+  if (state_ > State::kRetiring || !is_server_answering()) return 0;
+  return link_->flows.estimate_socket_bytes(link_->exchange.get_transfers().get_pulled_bytes(),
+                                            link_->recovery.get_rtt().get_smoothed_rtt());
 }
 
 // Silence, and the end of the connection.

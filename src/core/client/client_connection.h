@@ -131,10 +131,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// Describes the first transfer that can move now.
   TransferSet::Demand get_bulk_demand(TimePoint now) const;
   void send_bulk_batch(std::size_t max_pull_bytes, TimePoint now);
-  /// Returns the response bytes that were pulled and are expected to arrive.
-  std::size_t get_pulled_bytes() const;
-  /// Requires an established connection.
-  Duration get_smoothed_rtt() const { return link_->recovery.get_rtt().get_smoothed_rtt(); }
+  /// Returns the part of the receive buffer that the pulled response bytes need.
+  std::size_t compute_pull_charge() const;
 
   /// See CallExchange.
   void abandon_calls(const CallExchange::CallSelector& select_call, TimePoint now) {
@@ -171,7 +169,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// Not after get_min_deadline.
   TimePoint indexed_deadline = TimePoint::max();
   bool is_in_backlog_set = false;
-  bool has_slow_pulls = false;
   std::size_t accounted_pull_bytes = 0;
 
  private:

@@ -441,7 +441,7 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
 void ConnectionPool::send_bulk_batch(ClientConnection& connection) {
   const TimePoint now = context_.clock->get_time();
   if (connection.get_bulk_demand(now).byte_count > 0)
-    connection.send_bulk_batch(scheduler_.get_pull_budget(connection), now);
+    connection.send_bulk_batch(scheduler_.get_pull_budget(), now);
   update_connection(connection, now);
 }
 

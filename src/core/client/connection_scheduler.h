@@ -10,9 +10,6 @@ namespace crpc::detail {
 /// Decides which connection runs next. Timers and small frames go by wake time, and connections with queued
 /// calls take turns apart from the others, which thus wait for one batch of a backlog at most. Bulk batches
 /// go round-robin, and pulls also share one limit that protects the endpoint's receive buffer.
-///
-/// A connection holds its part of that limit for a round trip, so slow ones would come to hold all of it.
-/// While a much faster connection pulls, they together get half.
 class ConnectionScheduler {
  public:
   explicit ConnectionScheduler(std::size_t max_pulled_bytes) : max_pulled_bytes_(max_pulled_bytes) {}
@@ -37,12 +34,13 @@ class ConnectionScheduler {
     }
 
     const TransferSet::Demand demand = connection.get_bulk_demand(now);
-    account_pulls(connection, demand.is_pull, now);
+    pulled_bytes_ -= connection.accounted_pull_bytes;
+    connection.accounted_pull_bytes = connection.compute_pull_charge();
+    pulled_bytes_ += connection.accounted_pull_bytes;
     if (demand.byte_count == 0) {
       unlink_element<BulkTag>(connection);
     } else if (!is_linked<BulkTag>(connection)) {
-      BulkList& pulling_list = connection.has_slow_pulls ? slow_pulling_ : pulling_;
-      (demand.is_pull ? pulling_list : pushing_).push_back(connection);
+      (demand.is_pull ? pulling_ : pushing_).push_back(connection);
     }
   }
 
@@ -66,30 +64,19 @@ class ConnectionScheduler {
   }
 
   ClientConnection* take_pushing_connection() { return take_front(pushing_); }
-  ClientConnection* take_pulling_connection() {
-    if (!can_pull()) return nullptr;
-    is_slow_turn_ = can_pull_slowly() && (pulling_.empty() || !is_slow_turn_);
-    return take_front(is_slow_turn_ ? slow_pulling_ : pulling_);
-  }
-  /// Returns how many bytes `connection` may pull now.
-  std::size_t get_pull_budget(const ClientConnection& connection) const {
-    return connection.has_slow_pulls ? std::min(get_free_pull_bytes(), get_free_slow_bytes())
-                                     : get_free_pull_bytes();
+  ClientConnection* take_pulling_connection() { return can_pull() ? take_front(pulling_) : nullptr; }
+  /// Returns how many bytes a connection may pull now.
+  std::size_t get_pull_budget() const {
+    return max_pulled_bytes_ - std::min(max_pulled_bytes_, pulled_bytes_);
   }
 
   TimePoint get_next_wake_time() const {
-    if (!pushing_.empty() || ((!pulling_.empty() || can_pull_slowly()) && can_pull())) return TimePoint{};
+    if (!pushing_.empty() || (!pulling_.empty() && can_pull())) return TimePoint{};
     return std::min(get_first_time(timers_), get_first_time(backlogs_));
   }
 
  private:
   using BulkList = IntrusiveList<ClientConnection, BulkTag>;
-
-  /// A connection is slow if its round trip exceeds kSlowRttFactor times the fastest plus kSlowRttMargin.
-  static constexpr int kSlowRttFactor = 4;
-  static constexpr Duration kSlowRttMargin = std::chrono::milliseconds(1);
-  /// For this long after its latest pull, a connection counts as the fastest.
-  static constexpr Duration kFastestRttLifetime = std::chrono::seconds(10);
 
   struct CompareWakeTime {
     bool operator()(const ClientConnection& left, const ClientConnection& right) const {
@@ -117,34 +104,7 @@ class ConnectionScheduler {
     return &connection;
   }
 
-  void account_pulls(ClientConnection& connection, bool has_pull_demand, TimePoint now) {
-    pulled_bytes_ -= connection.accounted_pull_bytes;
-    if (connection.has_slow_pulls) slow_pulled_bytes_ -= connection.accounted_pull_bytes;
-    connection.accounted_pull_bytes = connection.get_pulled_bytes();
-    if (!has_pull_demand && connection.accounted_pull_bytes == 0) return;
-    const Duration rtt = connection.get_smoothed_rtt();
-    if (rtt <= fastest_rtt_ || connection.get_id() == fastest_connection_id_ || now >= fastest_expiry_time_) {
-      fastest_rtt_ = rtt;
-      fastest_connection_id_ = connection.get_id();
-      fastest_expiry_time_ = now + kFastestRttLifetime;
-    }
-    const bool is_slow = rtt > kSlowRttFactor * fastest_rtt_ + kSlowRttMargin;
-    if (std::exchange(connection.has_slow_pulls, is_slow) != is_slow) unlink_element<BulkTag>(connection);
-    pulled_bytes_ += connection.accounted_pull_bytes;
-    if (is_slow) slow_pulled_bytes_ += connection.accounted_pull_bytes;
-  }
-
-  std::size_t get_free_pull_bytes() const {
-    return max_pulled_bytes_ - std::min(max_pulled_bytes_, pulled_bytes_);
-  }
-  std::size_t get_free_slow_bytes() const {
-    return max_pulled_bytes_ / 2 - std::min(max_pulled_bytes_ / 2, slow_pulled_bytes_);
-  }
-  /// True if a slow connection waits, and the half of the slow ones has room for it.
-  bool can_pull_slowly() const {
-    return !slow_pulling_.empty() && get_free_slow_bytes() >= std::min(kMaxBatchBytes, max_pulled_bytes_ / 2);
-  }
-  bool can_pull() const { return get_free_pull_bytes() >= std::min(kMaxBatchBytes, max_pulled_bytes_ / 2); }
+  bool can_pull() const { return get_pull_budget() >= std::min(kMaxBatchBytes, max_pulled_bytes_ / 2); }
 
   static ClientConnection* take_front(BulkList& list) {
     if (list.empty()) return nullptr;
@@ -163,14 +123,6 @@ class ConnectionScheduler {
   BulkList pulling_;
   std::size_t max_pulled_bytes_;
   std::size_t pulled_bytes_ = 0;
-  /// The connections with `has_slow_pulls` wait here instead of in `pulling_`. `pulled_bytes_` includes
-  /// theirs.
-  BulkList slow_pulling_;
-  std::size_t slow_pulled_bytes_ = 0;
-  bool is_slow_turn_ = false;
-  Duration fastest_rtt_{};
-  std::uint64_t fastest_connection_id_ = 0;
-  TimePoint fastest_expiry_time_;
 };
 
 }  // namespace crpc::detail

@@ -27,6 +27,7 @@ void FlowPair::record_ack(TrafficClass traffic_class, AckSample sample) {
   if (uses_client_load_) sample.load = load;
 
   if (bulk_) {
+    socket_delay_ += (std::min<Duration>(sample.client_delay, std::chrono::seconds(1)) - socket_delay_) / 4;
     if (traffic_class == TrafficClass::kBulk)
       shared_bulk_bytes_ -= std::min(shared_bulk_bytes_, sample.acked_bytes);
     const double queue_bytes = sample.client_count == 1 ? kBulkQueueBytesOfOnlyClient : kBulkQueueBytes;

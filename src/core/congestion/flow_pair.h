@@ -37,6 +37,15 @@ class FlowPair {
   /// A small request has got a small response.
   void record_small_call() { shared_bulk_bytes_ = std::size_t{16} << 20; }
 
+  /// Returns how many of `pulled_bytes` in flight the client's socket must hold. By Little's law, that is the
+  /// fraction of a round trip that they spend there, with a margin for a stall of the thread.
+  std::size_t estimate_socket_bytes(std::size_t pulled_bytes, Duration smoothed_rtt) const {
+    constexpr Duration kStallDuration = std::chrono::microseconds(250);
+    if (pulled_bytes == 0 || smoothed_rtt <= kStallDuration) return pulled_bytes;
+    return static_cast<std::size_t>(static_cast<std::int64_t>(pulled_bytes) *
+                                    (socket_delay_ + kStallDuration) / (socket_delay_ + smoothed_rtt));
+  }
+
   double get_path_loss_rate() const {
     return std::max(small_.get_path_loss_rate(), bulk_ ? bulk_->get_path_loss_rate() : 0);
   }
@@ -53,6 +62,8 @@ class FlowPair {
   LinkMeterPort& client_link_;
   /// This much more bulk data counts as sent beside small calls.
   std::size_t shared_bulk_bytes_ = 0;
+  /// The mean time for which acks wait in the client's socket.
+  Duration socket_delay_{};
   std::uint32_t jitter_seed_;
   bool uses_client_load_ = false;
 };
