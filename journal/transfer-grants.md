@@ -31,12 +31,16 @@ The bursts are 50 transfers on a path of 20 ms, of which 14 fit.
 | The client starts no call with less than 1.5 recent durations remaining | 411 | 311 | 0 | 2 | 1 |
 | GRANT states a rate | 401 | 309 | 0 | 8 | 6 |
 | Pauses start after one sample without growth, not two | | | | 8 | 7 |
+| The client ignores a pause without a queue; pauses start once the throughput no longer doubles, and need 1.5 times the throughput | 384 | 302 | 0 | 8 | 9 |
 
 - **The remaining bytes understate the load** by half, because later transfers slow earlier ones. 50 clients in closed loops finished 11 per second instead of 14.
 - **Half of the problem was in the client.** Its queue delivered calls with 10 ms of their timeout remaining, and no rule of the server could use those. The new rule also replaced the comparison with the last queued call.
 - **A pause alone frees nothing on a long path.** The eight granted windows needed 400 ms to claim the link.
 - **Pausing the last round trips of a transfer costs more than it frees.** With responses of 70 KB and an overloaded handler, 4 of 30 seeds fell to 666 to 834 calls/s of 980. Sparing the last 132 KiB left 1 of 30,
   and an admission load of a quarter instead of a third left none.
+- **The server cannot tell that its link is full.** Eight feasible requests on the long path grew by under 10% in one sample while the link was idle, and on 3 of 16 seeds a pause failed some of them.
+  The client knows whether it sees a queue, so it decides. The burst of requests now finishes 8 or 9 on 14 of those seeds, and 7 on the others.
+- **A connection that was late once starved** beside eight feasible ones, because each refusal renewed its limit. Renewal now needs a majority of late connections, and a pause alone no longer counts as late.
 - **A success of the connection ends its backoff.** Without that, 40 connections with a timeout of 100 ms kept 430 calls/s of 960, against a limit of 480.
 
 `crpc-simulate-control transfer-load`, seeds 1 to 40: the mean goodput rose from 89% to 95%, and the worst from 79% to 82%.
@@ -50,11 +54,13 @@ The bursts are 50 transfers on a path of 20 ms, of which 14 fit.
 | Counting a refusal for memory as late | Each wave of 50 clients that found memory repeated the overload: 6 to 9 calls/s instead of 14 |
 | Half of the sample's duration | A feasible load of requests was paused during its slow start, on 10 of 10 seeds |
 
-## Wrong guess
+## Wrong guesses
+
+The slow start of requests seemed to need a cure. Granting twice the throughput during it finished 5 to 9 requests, and restarting it after the first burst 6 to 8. Both failed feasible calls on some seeds.
 
 Responses within their allowance were never counted as progress. They left the backlog incomplete, so their connection counted as late on an idle link.
 
 ## Open
 
-Four clients of a handler of 1 ms get about 590 responses of 300 KB per second, and 234 before. The test's 850 would need 255 MB/s from a saturated thread, which
+Four clients of a handler of 1 ms get about 590 responses of 300 KB per second, and 234 before. The test needs 850. The cause is not traced; one suspect is that a saturated thread
 [gives its transfers](transfer-time-share.md) at most 250 MB/s.

@@ -67,6 +67,21 @@ TEST_P(TransferGrants, ClientsWithLinksOfTheirOwnRecoverFromAPauseOfTheServer) {
 INSTANTIATE_TEST_SUITE_P(, TransferGrants, ::testing::Bool(),
                          [](const auto& instance) { return instance.param ? "Push" : "Pull"; });
 
+// Nine requests need 0.6 s of the link.
+TEST(LimitedConnection, RegainsItsShareOfAFeasibleLoad) {
+  Star star;
+  star.start_server({}, {.ingress_bits_per_second = 100e6, .ingress_queue_bytes = 250'000});
+  for (int index = 0; index < 9; ++index) star.add_client({kGrantMessageBytes, 32}).start_closed_loop(1);
+  star.simulation.run_for(2s);
+  star.last_client->pause();
+  star.simulation.run_for(1100ms);
+  star.last_client->resume();
+  star.simulation.run_for(500ms);
+  ASSERT_GT(star.count_failures(), 0);
+  EXPECT_GT(star.measure_goodput(6s, 4s), 13);
+  EXPECT_EQ(star.count_failures(), 0);
+}
+
 // The link carries 14 of the 50 requests within their timeout, and the measured one has the last deadline.
 TEST(ControlTransfer, IsNotPausedOnAnOverloadedLink) {
   const auto count_successes = [](MethodId method) {
@@ -75,10 +90,9 @@ TEST(ControlTransfer, IsNotPausedOnAnOverloadedLink) {
     star.server->get_endpoint().register_method(detail::kFirstControlMethod,
                                                 [](ServerCall call) { respond_with_requested_size(call); });
     for (int index = 0; index < 49; ++index) star.add_client({kGrantMessageBytes, 32}).issue_call();
-    star.simulation.run_for(10ms);
-    CallStream& stream = star.add_client({kGrantMessageBytes, 32, {}, method});
+    CallStream& stream = star.add_client({kGrantMessageBytes, 32, {.timeout = 1010ms}, method});
     stream.issue_call();
-    star.simulation.run_for(1s);
+    star.simulation.run_for(1010ms);
     return stream.ok_count;
   };
   ASSERT_EQ(count_successes(kSizedMethod), 0U);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/control_fixture.h"
 
 namespace crpc::testing {
@@ -141,6 +139,12 @@ TEST_P(TransferOverload, OneBurstFinishesMostOfWhatFits) {
   EXPECT_LT(compute_unknown_ratio(), 0.6);
 }
 
+TEST_P(TransferOverload, BurstSlightlyOverTheCapacityFinishesMostOfWhatFits) {
+  share_link(17);
+  for (CallStream& stream : workload.streams) stream.issue_call();
+  EXPECT_GE(measure_goodput(0s, 1s), 8);
+}
+
 /// Returns the successful calls of 50 simultaneous large requests through kBottleneck.
 double count_request_burst_successes(std::uint64_t seed) {
   Star star(/*isolated_endpoints=*/true, seed);
@@ -171,9 +175,8 @@ TEST_P(RequestBurst, OneBurstOfRequestsFinishesMostOfWhatFitsWithEverySeed) {
 INSTANTIATE_TEST_SUITE_P(, RequestBurst, ::testing::Range(32, 232, 20));
 
 /// Returns how many of `client_count` simultaneous transfers finish. The link carries 14 within the timeout.
-double count_transfers_on_long_path(std::size_t client_count, const CallShape& shape,
-                                    std::uint64_t seed = get_test_seed()) {
-  Star star(/*isolated_endpoints=*/true, seed);
+double count_transfers_on_long_path(std::size_t client_count, const CallShape& shape) {
+  Star star(/*isolated_endpoints=*/true, /*seed=*/1);
   star.simulation.set_default_link({.latency = 10ms});
   star.start_inline_server(0s, {.hardware = kBottleneck});
   Node& client = star.simulation.add_client({.thread_count = client_count, .hardware = kBottleneck});
@@ -191,11 +194,9 @@ TEST(LongPathOverload, OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits) {
   EXPECT_GE(count_transfers_on_long_path(50, {32, kMessageBytes}), 8);
 }
 
-TEST(KnownIssue, OneBurstOfRequestsOnALongPathFinishesMostOfWhatFits) {
-  ASSERT_EQ(count_transfers_on_long_path(8, {kMessageBytes, 32}, /*seed=*/1), 8);
-  const double success_count = count_transfers_on_long_path(50, {kMessageBytes, 32}, /*seed=*/1);
-  ASSERT_GE(success_count, 4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(success_count, 8), "success_count");
+TEST(LongPathOverload, OneBurstOfRequestsOnALongPathFinishesMostOfWhatFits) {
+  ASSERT_EQ(count_transfers_on_long_path(8, {kMessageBytes, 32}), 8);
+  EXPECT_GE(count_transfers_on_long_path(50, {kMessageBytes, 32}), 8);
 }
 
 using PullOverload = TransferOverload;

@@ -9,8 +9,8 @@ namespace {
 constexpr int kSamplesPerTimeout = 16;
 /// A longer timeout stands for none.
 constexpr Duration kMaxTimeout = std::chrono::minutes(1);
-/// While the throughput grows by this factor per sample, congestion windows limit it and not the link.
-constexpr double kMinGrowth = 1.1;
+/// Transfers pause only while together they need this multiple of the throughput.
+constexpr double kMinPauseLoad = 1.5;
 /// Covers unequal shares.
 constexpr double kRateMargin = 1.2;
 /// A connection is granted at most this multiple of its own rate, so a slow or stalled one displaces none.
@@ -44,8 +44,10 @@ bool TransferBacklog::admit_transfer(const NewTransfer& transfer, TimePoint now)
   if (backlog_bytes == 0 || compute_byte_rate(backlog_bytes + transfer.message_bytes,
                                               transfer.time_remaining) <= kMaxAdmissionLoad * throughput)
     return true;
-  // If the refusals cost throughput, the connections share no bottleneck, so their limits run out.
-  if (3 * throughput >= 2 * flow.late_throughput) limit_flow(flow, flow.late_throughput, now);
+  // The limit runs out if refusals cost throughput, because the connections then share no bottleneck. It also
+  // does if most are not late, because they would starve this one.
+  if (3 * throughput >= 2 * flow.late_throughput && 2 * late_flow_count_ > flows_.size())
+    limit_flow(flow, flow.late_throughput, now);
   return false;
 }
 
@@ -127,23 +129,29 @@ void TransferBacklog::advance_time(TimePoint now) {
   if (duration < median_timeout_ / kSamplesPerTimeout) return;
   sample_start_time_ = now;
   const double sample = compute_byte_rate(std::exchange(sample_bytes_, 0), duration);
-  const bool is_link_full = sample < kMinGrowth * throughput_;
+  const bool is_in_slow_start = sample >= 2 * throughput_;
   // It falls slowly, because pauses and refusals cause a dip while the remaining congestion windows grow.
   const double weight = std::min(1.0, 4.0 * duration / median_timeout_);
   throughput_ = std::max(sample, throughput_ + weight * (sample - throughput_));
   std::erase_if(flows_, [now](const auto& item) {
     return item.second.transfer_count == 0 && now >= item.second.limit_end_time;
   });
+  late_flow_count_ = 0;
   for (auto& [connection_id, flow] : flows_) {
+    if (now < flow.limit_end_time) ++late_flow_count_;
     const double rate = compute_byte_rate(std::exchange(flow.sample_bytes, 0), duration);
     if (std::exchange(flow.is_running, false))
       flow.rate = std::max(rate, (rate + flow.rate.value_or(rate)) / 2);
     flow.granted_rate = 0;
   }
-  grant_rates(is_link_full, now);
+  grant_rates(is_in_slow_start, now);
 }
 
-void TransferBacklog::grant_rates(bool is_link_full, TimePoint now) {
+void TransferBacklog::grant_rates(bool is_in_slow_start, TimePoint now) {
+  double needed_rate = 0;
+  for (const auto& [key, entry] : entries_)
+    needed_rate += compute_byte_rate(entry.remaining_bytes, key.first - now);
+  const bool is_overloaded = needed_rate > kMinPauseLoad * throughput_;
   granted_rate_ = 0;
   has_paused_transfer_ = false;
   for (auto& [key, entry] : entries_) {
@@ -151,11 +159,11 @@ void TransferBacklog::grant_rates(bool is_link_full, TimePoint now) {
     entry.granted_rate = 0;
     const double rate = compute_byte_rate(entry.remaining_bytes, key.first - now);
     const bool is_late = flow.rate && flow.granted_rate + rate > *flow.rate;
-    const bool is_excess = is_link_full && kRateMargin * (granted_rate_ + rate) > throughput_;
+    const bool is_excess = !is_in_slow_start && kRateMargin * (granted_rate_ + rate) > throughput_;
     entry.is_paused |= entry.may_pause && entry.remaining_bytes > kMinPausedBytes && is_late && is_excess;
+    entry.is_paused &= is_overloaded;
     if (entry.is_paused) {
       has_paused_transfer_ = true;
-      limit_flow(flow, throughput_, now);
       continue;
     }
     flow.is_running = true;

@@ -75,7 +75,7 @@ class TransferBacklog {
   void erase_entry(EntryMap::iterator position);
   /// Removes the expired transfers, and completes a sample if that is due.
   void advance_time(TimePoint now);
-  void grant_rates(bool is_link_full, TimePoint now);
+  void grant_rates(bool is_in_slow_start, TimePoint now);
 
   /// The latest of all flows. After it, admission takes no lock.
   std::atomic<TimePoint> limit_end_time_{};
@@ -87,6 +87,8 @@ class TransferBacklog {
   std::size_t sample_bytes_ = 0;
   double throughput_ = 0;
   double granted_rate_ = 0;
+  /// At the latest sample.
+  std::size_t late_flow_count_ = 0;
   bool has_paused_transfer_ = false;
 };
 

@@ -85,6 +85,7 @@ void TransferSet::apply_grant(DetachedCall& call, std::uint8_t rate_code, TimePo
   granted_rate_code_ = rate_code;
   if (rate_code != 0) return;
   if (call.state != CallState::kPushing && call.state != CallState::kPulling) return;
+  if (call.transfer->state == Transfer::State::kRunning && !is_link_full_) return;
   call.transfer->state = Transfer::State::kPaused;
   probe_time_ = std::min(
       probe_time_, now + std::min((call.deadline - call.submit_time) / kProbesPerTimeout, kMaxProbeInterval));

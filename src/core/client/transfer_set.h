@@ -36,6 +36,8 @@ class TransferSet {
   void demote_pull(DetachedCall& call);
   /// A `rate_code` of zero pauses the transfer of `call`, which others then pass.
   void apply_grant(DetachedCall& call, std::uint8_t rate_code, TimePoint now);
+  /// Without a queue or loss on its path, a running transfer ignores a pause: no other one would gain.
+  void set_link_full(bool is_full) { is_link_full_ = is_full; }
   /// Returns the rate code that the server has granted since the previous call, or zero.
   std::uint8_t take_granted_rate() { return std::exchange(granted_rate_code_, 0); }
   /// `call` leaves its state. Its byte ranges in flight keep their credits.
@@ -141,6 +143,7 @@ class TransferSet {
   Duration call_duration_{};
   std::uint32_t batch_count_ = 0;
   std::uint8_t granted_rate_code_ = 0;
+  bool is_link_full_ = false;
   TransferBackoff backoff_;
   CoreContext& context_;
   const Channel& channel_;

@@ -54,6 +54,8 @@ class CongestionController {
   double get_heavy_loss_rate() const;
   /// True if the flow is cwnd-limited, or shares its link with the senders of an incast.
   bool is_congested() const { return limited_rounds_ > 0 || is_incast(); }
+  /// True if the flow has seen no queue and no loss for several rounds, or ever.
+  bool is_accelerating() const;
   /// True if equal shares of the link need longer gaps than the timeouts allow.
   bool is_link_overloaded() const { return round_time_ > to_microseconds(pacer_.limits.max_gap); }
   Pacer& get_pacer() { return pacer_; }
@@ -101,7 +103,6 @@ class CongestionController {
   bool is_incast() const { return share_.fraction < kIncastShare; }
   /// True in the first rounds of small calls in an incast that overflows a queue.
   bool is_incast_starting() const;
-  bool is_accelerating() const;
   bool is_lossy() const { return losses_.get_mean_rate() > kOverflowLossRate; }
   /// Returns the mean network round-trip time of the round, less `base_rtt_`.
   double compute_round_delay() const;
