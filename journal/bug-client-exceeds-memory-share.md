@@ -1,4 +1,4 @@
-# Open: a client with several connections exceeds its share of server memory
+# A client with several connections exceeds its share of server memory
 
 **Found by** a model reviewer, as a contradiction between two documents.
 
@@ -7,3 +7,5 @@
 **Cause.** The share is computed per connection. A handshake does not identify the client, and its address can be that of many clients behind NAT. No fix was attempted.
 
 **Test.** `KnownIssueClientMemoryShare.ClientWithSeveralConnectionsHoldsHalfOfTheLimitAtMost`.
+
+**Closed** by [one estimate per session, and a memory rule without one](response-size.md). Its tests are now regular ones.

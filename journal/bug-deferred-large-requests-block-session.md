@@ -1,4 +1,4 @@
-# Partly open: sixteen deferred large requests block all others of a session
+# Sixteen deferred large requests block all others of a session
 
 **Found by** two model testers, on real processes.
 
@@ -31,3 +31,5 @@ The rule is now that small calls keep eight slots. Its cost: a session with over
 
 **Tests.** `DeferredSlotTest.DeferredLargeRequestsBlockNoOtherLargeRequest`, `OtherMethodPassesADeferredBacklogOneCallAtATime`, and the expected failure
 `DeferredLargeRequestsBlockNoLargeRequestOfTheirMethod`. `DeferredSlotTest.BurstOfLargeRequestsLosesNoResponse` fails with the attempt.
+
+**Closed** by [one estimate per session, and a memory rule without one](response-size.md). Its tests are now regular ones.

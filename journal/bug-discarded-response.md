@@ -42,3 +42,5 @@ Refusing both refuses the small one. Running both means that the large one is di
 
 Not tried: allowing one response beyond the limit, which one more paused client defeats; telling calls apart by their request size, which discards more responses; and a maximum response size
 that each method declares, which would be a complete fix for those methods, and a new option.
+
+**Closed** by [one estimate per session, and a memory rule without one](response-size.md). Its tests are now regular ones.

@@ -1,4 +1,4 @@
-# Open: refused responses hold back requests of two datagrams
+# Refused responses hold back requests of two datagrams
 
 **Found by** a model tester. 5f3382d has it too, for requests of any size.
 
@@ -9,3 +9,5 @@
 **Not tried.** Selecting the state by the channel's limit. That limit changes with the path's MTU, so a call could leave another state than it entered.
 
 **Test.** `KnownIssue.RefusedResponsesDelayNoRequestOfTwoDatagrams`, an expected failure.
+
+**Closed** by [one estimate per session, and a memory rule without one](response-size.md). Its tests are now regular ones.

@@ -12,3 +12,5 @@
 One small response suffices for the life of the connection, as a model tester showed; `KnownIssue.OneEarlierSmallResponseKeepsTheGoodputOfShortResponses` is an expected failure.
 
 **Test.** `MixedResponses.OverloadOfShortResponsesFailsNoSmallCallOfTheirMethod` (628 failures before).
+
+**Closed** by [one estimate per session, and a memory rule without one](response-size.md). Its tests are now regular ones.

@@ -1,4 +1,4 @@
-# Open: an overload of long responses fails the small calls of their method
+# An overload of long responses fails the small calls of their method
 
 **Found by** a model tester. 5f3382d has it too.
 
@@ -9,3 +9,5 @@
 **Why it is open.** No fix was built. To run such calls is to give up refusing an overload of long responses, whose calls would then execute and lose their responses. Telling the two apart needs a size from the caller, which the wire lacks.
 
 **Test.** `KnownIssue.OverloadOfLongResponsesFailsNoSmallCallOfTheirMethod`, an expected failure.
+
+**Closed** by [one estimate per session, and a memory rule without one](response-size.md). Its tests are now regular ones.

@@ -33,3 +33,5 @@ connections, an idle server limited new ones to 8 calls in flight.
 
 The second needs no change to the client or the wire. States grow when a sequence arrives, and shrink when the demand in the client's header falls to a quarter and the upper ones are unseen.
 If the budget is exhausted, the packet counts as lost. At one byte per call in flight, that takes 32 million calls per thread with the default limit. The budget is now beside the limit, which removes it from the memory rule.
+
+The estimate has since [left the memory rule](response-size.md).

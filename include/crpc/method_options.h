@@ -54,8 +54,8 @@ struct MethodOptions {
   /// the id is another one.
   std::string full_name{};
   /// The size of the largest response, or zero if it is unknown. A call reserves that much of
-  /// Limits::max_server_memory_bytes until it is answered, or is refused. Without it, the server estimates
-  /// the size from earlier responses, and a burst of deferred calls can exceed the limit.
+  /// Limits::max_server_memory_bytes until it is answered, or is refused. Without it, the responses of
+  /// the running calls can exceed the limit.
   std::size_t max_response_bytes = 0;
 };
 

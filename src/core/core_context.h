@@ -104,6 +104,9 @@ class CoreContext {
   SourcePortPool source_ports;
   PathErrorLog path_errors;
   Address listen_address;
+  /// Gives Hello::client_id. The ConnectionPool draws it, and the threads of a Client all take that of the
+  /// first.
+  std::uint64_t client_id = 0;
   SecurityReporter security{*this};
   /// Server: the thread that runs the engine.
   ThreadContext* thread = nullptr;

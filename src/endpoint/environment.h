@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "core/congestion/link_meter.h"
 #include "crpc/statistics.h"
@@ -14,6 +15,13 @@
 namespace crpc::detail {
 
 class SocketPool;
+
+/// What the outgoing connections of a Server's or Client's threads share.
+struct ClientGroup {
+  std::shared_ptr<LinkMeter> link_meter = std::make_shared<LinkMeter>();
+  /// See CoreContext::client_id. The endpoints are constructed one after another.
+  std::optional<std::uint64_t> client_id;
+};
 
 /// What an endpoint, or a socket of a pool, takes from its surroundings. An empty member selects the real
 /// implementation.
@@ -32,8 +40,8 @@ struct Environment {
   /// Set for the threads of a multi-threaded Server. Their own transports carry only outgoing connections.
   std::shared_ptr<SocketPool> pool;
   std::size_t thread_index = 0;
-  /// Set for the threads of a Server or Client, whose outgoing connections share a link.
-  std::shared_ptr<LinkMeter> client_link_meter;
+  /// Set for the threads of a Server or Client.
+  std::shared_ptr<ClientGroup> client_group;
   /// The real sockets of `pool`. They are created in order of index.
   std::shared_ptr<SocketGroup> sockets;
 };

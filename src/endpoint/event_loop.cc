@@ -61,7 +61,10 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
                                                    [waker = waker_] { waker->wake_endpoint(); })
                   : nullptr),
       receiver_(*transport_, context_, &client_.get_connections(), server_.get()) {
-  if (environment.client_link_meter) context_.client_link = LinkMeterPort(environment.client_link_meter);
+  if (ClientGroup* group = environment.client_group.get()) {
+    context_.client_link = LinkMeterPort(group->link_meter);
+    group->client_id = context_.client_id = group->client_id.value_or(context_.client_id);
+  }
   context_.shares_thread = !wait_until_;
   client_.get_connections().set_wake_callback([waker = waker_] { waker->wake_endpoint(); });
   if (server_) {

@@ -41,10 +41,10 @@ Client::Client(const ClientOptions& options) : state_(std::make_unique<State>(op
   if (!std::has_single_bit(options.ring_bytes)) {
     throw Error(fmt::format("ring_bytes is {}, but must be a power of two", options.ring_bytes));
   }
-  const auto link_meter = std::make_shared<detail::LinkMeter>();
+  const auto client_group = std::make_shared<detail::ClientGroup>();
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     state_->threads.add_thread(std::make_shared<detail::ClientThread>(
-        detail::make_endpoint_options(options, index), options.ring_bytes, link_meter));
+        detail::make_endpoint_options(options, index), options.ring_bytes, client_group));
   }
   state_->is_ipv4_only = state_->threads.get_threads()[0]->get_endpoint().get_local_address().is_ipv4();
   state_->threads.start();

@@ -81,9 +81,9 @@ struct ClientThread::CallExtension {
 };
 
 ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes,
-                           std::shared_ptr<LinkMeter> link_meter)
+                           std::shared_ptr<ClientGroup> client_group)
     // After a stall, the calls of a full ring arrive at once.
-    : EndpointThread(options, Environment{.client_link_meter = std::move(link_meter)}, ring_bytes),
+    : EndpointThread(options, Environment{.client_group = std::move(client_group)}, ring_bytes),
       limits_(options.limits),
       loop_(EventLoop::get_loop(get_endpoint())),
       engine_(loop_.get_client()),

@@ -7,8 +7,8 @@
 #include <mutex>
 #include <vector>
 
-#include "core/congestion/link_meter.h"
 #include "endpoint/call_source.h"
+#include "endpoint/environment.h"
 #include "endpoint/retry_budget.h"
 #include "runtime/drain_rate_estimator.h"
 #include "runtime/endpoint_thread.h"
@@ -46,7 +46,7 @@ struct SessionTarget : std::enable_shared_from_this<SessionTarget> {
 class ClientThread final : public EndpointThread, private CallSource {
  public:
   ClientThread(const EndpointOptions& options, std::size_t ring_bytes,
-               std::shared_ptr<LinkMeter> link_meter = nullptr);
+               std::shared_ptr<ClientGroup> client_group = nullptr);
 
   CallId submit_call(SessionTarget& target, const Submission& submission, const CallOptions& options,
                      CallCallback&& callback);

@@ -99,12 +99,12 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
     state_->log_queue = &pool->get_log_queue();
     state_->threads.set_socket_pool(pool);
   }
-  const auto client_link_meter = std::make_shared<detail::LinkMeter>();
+  const auto client_group = std::make_shared<detail::ClientGroup>();
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     const auto thread = std::make_shared<detail::EndpointThread>(
         make_thread_options(index),
         detail::Environment{
-            .pool = pool, .thread_index = index, .client_link_meter = client_link_meter, .sockets = sockets},
+            .pool = pool, .thread_index = index, .client_group = client_group, .sockets = sockets},
         options.limits.max_server_memory_bytes / kReservedMemoryDivisor);
     state_->threads.add_thread(thread);
     detail::register_builtin_methods(thread->get_endpoint(), state_->threads);

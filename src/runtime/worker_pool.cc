@@ -380,8 +380,9 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
     call.refuse("the call was cancelled while it waited for a worker thread", Status::kCancelled);
   } else if (!queued.memory.has_room_for_response()) {
     call.refuse(
-        fmt::format("the server has no memory for a response of {} bytes: max_server_memory_bytes is {}",
-                    queued.memory.estimate->get_bytes(), queued.memory.account->get_limit_bytes()),
+        fmt::format(
+            "the server has no memory for a large response of method {}: max_server_memory_bytes is {}",
+            queued.memory.request.method, queued.memory.account->get_limit_bytes()),
         Status::kServerOverloaded);
   } else {
     worker.refused_connection_id.reset();

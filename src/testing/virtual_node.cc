@@ -68,13 +68,13 @@ void VirtualNode::start() {
       is_server && thread_count_ > 1 ? &socket_pools_.emplace_back(network_, state_, address_) : nullptr;
   const std::shared_ptr<SocketPool> pool =
       sockets != nullptr ? sockets->create_pool(endpoint_options_, thread_count_) : nullptr;
-  const auto client_link_meter = std::make_shared<LinkMeter>();
+  const auto client_group = std::make_shared<ClientGroup>();
   for (std::uint16_t index = 0; index < static_cast<std::uint16_t>(thread_count_); ++index) {
     Address address = address_;
     if (!is_server) address.port += index;
     threads_.push_back(std::make_unique<VirtualThread>(
         network_, state_, address, endpoint_options_,
-        Environment{.pool = pool, .thread_index = index, .client_link_meter = client_link_meter}, sockets));
+        Environment{.pool = pool, .thread_index = index, .client_group = client_group}, sockets));
   }
   if (is_server) network_.bind_socket(address_, *this);
   set_paused(false);

@@ -80,6 +80,9 @@ struct Hello {
   /// The destination of this datagram, before any translation.
   std::array<std::uint8_t, 16> dialled_ip;
   WireInteger<2> dialled_port;
+  /// Equal for all connections of a Client or Endpoint, which share its part of the server's memory. Two
+  /// clients with the same value only share that part, so three bytes suffice, which fit the HELLO's padding.
+  WireInteger<3> client_id;
 };
 
 enum class NoticeReason : std::uint8_t {

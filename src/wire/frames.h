@@ -67,9 +67,15 @@ struct PushFrame {
   WireInteger<2> metadata_bytes;
   /// The response bytes that the server may send unasked, if the handler answers before PENDING is sent.
   WireInteger<3> allowance_bytes;
+  /// The size of the large response that the client expects, rounded up, or zero.
+  WireInteger<2> expected_response_kib;
   WireInteger<4> offset;
   WireInteger<2> payload_bytes;
 
+  static std::size_t encode_expected_size(std::size_t response_bytes) {
+    return std::min<std::size_t>((response_bytes + 1023) >> 10, UINT16_MAX);
+  }
+  std::size_t get_expected_response_bytes() const { return std::size_t{expected_response_kib} << 10; }
   bool is_valid() const {
     return metadata_bytes <= kMaxEncodedMetadataBytes &&
            std::size_t{offset} + payload_bytes <= std::size_t{request_bytes} + metadata_bytes;

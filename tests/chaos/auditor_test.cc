@@ -48,7 +48,7 @@ struct CallFrames {
   std::string encode_push(std::uint64_t index, std::uint64_t budget = kLongBudget,
                           std::uint64_t allowance_count = 0) const {
     return encode_fields({{2, 1}, {sequence, 6}, {0, 3}, {1, 2}, {budget, 2}, {100'000, 4}, {0, 2}}) +
-           encode_fields({{allowance_count * kFragmentBytes, 3}}) + encode_range(index);
+           encode_fields({{allowance_count * kFragmentBytes, 3}, {0, 2}}) + encode_range(index);
   }
   std::string encode_pull(std::uint64_t first_index, std::uint64_t count) const {
     return encode_fields(

@@ -1,7 +1,5 @@
 // One session offers more large messages than a link or a backend carries.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/control_fixture.h"
 #include "crpc/retry.h"
 #include "crpc/sleep.h"
@@ -73,7 +71,7 @@ TEST(ShortResponses, ShortResponsesWithShortTimeoutsKeepTheLinkUseful) {
 /// 250 Mbit/s. Returns how many small calls fail in 3 s.
 double count_small_call_failures(MethodId small_method, Duration timeout,
                                  const std::function<void(Star&)>& start_large_calls) {
-  Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+  Star star;
   star.server = &star.simulation.add_server(
       [](Endpoint& endpoint) {
         register_sized_method(endpoint);
@@ -98,9 +96,9 @@ TEST(MixedResponses, OverloadOfShortResponsesFailsNoSmallCallOfTheirMethod) {
 }
 
 // The link carries about 440 responses of 64 KiB per second.
-TEST(KnownIssue, OneEarlierSmallResponseKeepsTheGoodputOfShortResponses) {
+TEST(MixedResponses, OneEarlierSmallResponseKeepsTheGoodputOfShortResponses) {
   const auto measure_after_response = [](std::uint32_t response_bytes) {
-    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    Star star(/*isolated_endpoints=*/true);
     star.start_server({}, {.egress_bits_per_second = 250e6});
     CallStream& calls = star.add_client({32, 64 << 10, {.timeout = 100ms}});
     calls.issue_call();
@@ -112,22 +110,22 @@ TEST(KnownIssue, OneEarlierSmallResponseKeepsTheGoodputOfShortResponses) {
   };
   ASSERT_GT(measure_after_response(64 << 10), 250);
   const double goodput = measure_after_response(256);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 250), "goodput");
+  EXPECT_GT(goodput, 250);
 }
 
 // The link carries about seven responses of 4 MiB per second.
-TEST(KnownIssue, OverloadOfLongResponsesFailsNoSmallCallOfTheirMethod) {
+TEST(MixedResponses, OverloadOfLongResponsesFailsNoSmallCallOfTheirMethod) {
   const auto start_large_calls = [](Star& star) { star.add_client({32, 4 << 20}).start_closed_loop(8); };
   ASSERT_EQ(count_small_call_failures(kSizedMethod + 1, 1s, start_large_calls), 0);
   const double failure_count = count_small_call_failures(kSizedMethod, 1s, start_large_calls);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 // A request of 1,600 bytes is a transfer at an MTU of 1,500, but is within kMaxSmallMessageBytes.
-TEST(KnownIssue, RefusedResponsesDelayNoRequestOfTwoDatagrams) {
+TEST(MixedResponses, RefusedResponsesDelayNoRequestOfTwoDatagrams) {
   const auto count_failures_with_size = [](std::uint32_t request_bytes) {
     constexpr MethodId kOtherMethod = kSizedMethod + 1;
-    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    Star star(/*isolated_endpoints=*/true);
     star.server = &star.simulation.add_server(
         [](Endpoint& endpoint) {
           register_sized_method(endpoint);
@@ -144,7 +142,7 @@ TEST(KnownIssue, RefusedResponsesDelayNoRequestOfTwoDatagrams) {
   ASSERT_EQ(count_failures_with_size(1200), 0);
   ASSERT_EQ(count_failures_with_size(2100), 0);
   const double failure_count = count_failures_with_size(1600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 // Four workers finish 1,333 calls per second, and 250 Mbit/s carries about 900 of the responses.
@@ -424,17 +422,15 @@ class DeferredBurst : public LargeMessageOverload {
 };
 
 TEST_F(DeferredBurst, ResponsesOfDeferredCallsLeaveSlotsToSmallCalls) {
-  simulation.run_for(2700ms);  // With 16 slots for large requests, 13 rounds of 200 ms.
+  simulation.run_for(2700ms);
   EXPECT_EQ(burst->ok_count, 200U);
   simulation.run_for(2300ms);
   EXPECT_EQ(small_calls->failure_count, 0U);
 }
 
-using KnownIssueDeferredBurst = DeferredBurst;
-
-TEST_F(KnownIssueDeferredBurst, BurstOfDeferredLargeRequestsRunsConcurrently) {
+TEST_F(DeferredBurst, BurstOfDeferredLargeRequestsRunsConcurrently) {
   simulation.run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(burst->ok_count, 200U), "ok_count");
+  EXPECT_EQ(burst->ok_count, 200U);
 }
 
 // The server's link carries about 29 of the requests per second.

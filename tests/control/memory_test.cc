@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -28,9 +27,7 @@ TEST_F(MemoryOverload, PausedClientHoldsHalfOfTheLimitAtMost) {
   EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
 }
 
-using KnownIssueClientMemoryShare = MemoryOverload;
-
-TEST_F(KnownIssueClientMemoryShare, ClientWithSeveralConnectionsHoldsHalfOfTheLimitAtMost) {
+TEST_F(MemoryOverload, ClientWithSeveralConnectionsHoldsHalfOfTheLimitAtMost) {
   start_inline_server(0s, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
   last_client = &simulation.add_client();
   for (std::uint32_t index = 0; index < 4; ++index) {
@@ -43,7 +40,7 @@ TEST_F(KnownIssueClientMemoryShare, ClientWithSeveralConnectionsHoldsHalfOfTheLi
   simulation.run_for(100ms);
   const std::uint64_t held_bytes = get_server_statistics().server_memory_bytes;
   EXPECT_LE(held_bytes, 64 * kMiB);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(held_bytes, 40 * kMiB), "held_bytes");
+  EXPECT_LT(held_bytes, 40 * kMiB);
 }
 
 class DeferredResponsesOfPausedClient : public MemoryOverload {
@@ -71,13 +68,25 @@ TEST_F(DeferredResponsesOfPausedClient, LeaveRoomForOthersIfTheirSizeIsDeclared)
   EXPECT_EQ(count_failures(), 0);
 }
 
-using KnownIssueDeferredResponsesOfPausedClient = DeferredResponsesOfPausedClient;
-
-TEST_F(KnownIssueDeferredResponsesOfPausedClient, UndeclaredResponsesLeaveRoomForOthers) {
+TEST_F(DeferredResponsesOfPausedClient, UndeclaredResponsesLeaveRoomForOthers) {
   pause_first_client({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_goodput(0s, 50ms), 500), "goodput");
+  EXPECT_GT(measure_goodput(0s, 50ms), 500);
   // The responses expire with the timeout of their calls.
   EXPECT_GT(measure_goodput(1500ms, 50ms), 500);
+}
+
+TEST_F(DeferredResponsesOfPausedClient, OfTwoClientsStopTheirMethod) {
+  pause_first_client({});
+  workload.streams.back().stop_calls();
+  simulation.run_for(10ms);
+  CallStream& burst = add_client({4, kMiB, {}}, {.slot_count = 100});
+  for (int count = 0; count < 100; ++count) burst.issue_call();
+  ASSERT_TRUE(simulation.run_until([&] { return get_server_statistics().deferred_calls == 100; }));
+  last_client->pause();
+  simulation.run_for(10ms);
+  add_open_loop_clients(10, 1000, {4, kMiB, {}});
+  EXPECT_EQ(measure_goodput(0s, 200ms), 0);
+  EXPECT_LT(get_server_statistics().server_memory_bytes, 201 * kMiB);
 }
 
 /// A client issues calls for responses of 1 MiB, and is cut off for longer than their timeout.
@@ -173,64 +182,60 @@ class ExhaustedMemory : public ControlTest {
 
   void SetUp() override {
     start_inline_server(0s, {.limits = {.max_server_memory_bytes = kMiB}});
+    add_paused_client();
+  }
+  void add_paused_client() {
+    const std::uint64_t run_count = get_server_statistics().handlers_run;
     add_client({4, kLargeBytes, {.timeout = 1h}}).issue_call();
-    ASSERT_TRUE(simulation.run_until([&] { return get_server_statistics().handlers_run == 1; }));
+    ASSERT_TRUE(simulation.run_until([&] { return get_server_statistics().handlers_run > run_count; }));
     last_client->pause();
   }
 };
 
 TEST_F(ExhaustedMemory, RefusalsEndWhenTheMemoryReturns) {
+  add_paused_client();
   Node& paused_client = *last_client;
   add_open_loop_clients(1, 100, {});
   simulation.run_for(2s);
-  EXPECT_EQ(get_server_statistics().handlers_run, 1U);
+  EXPECT_EQ(get_server_statistics().handlers_run, 2U);
   paused_client.resume();
   EXPECT_GT(measure_goodput(1s, 2s), 70);
   EXPECT_EQ(count_failures(), 0);
 }
 
-TEST_F(ExhaustedMemory, RefusalsDoNotSustainTheEstimatedResponseSize) {
-  Node& paused_client = *last_client;
-  add_open_loop_clients(1, 100, {});
-  simulation.run_for(2s);
-  paused_client.resume();
-  simulation.run_for(1s);
-  // A response of another method exhausts the memory again, which refuses every call while the estimate
-  // lasts.
-  bool has_run = false;
-  server->get_endpoint().register_method(kSizedMethod + 1, [&](ServerCall call) {
-    call.respond(as_bytes(std::string(kLargeBytes, 'a')));
-    has_run = true;
-  });
-  paused_client.open_session(*server).call(kSizedMethod + 1, ByteView(), {.timeout = 1h},
-                                           [](const CallResult& /*result*/) {});
-  ASSERT_TRUE(simulation.run_until([&] { return has_run; }));
-  paused_client.pause();
-  EXPECT_GT(measure_goodput(0s, 2s), 70);
-  EXPECT_EQ(count_failures(), 0);
-  EXPECT_GE(get_server_statistics().server_memory_bytes, kLargeBytes);
-}
-
 TEST_F(ExhaustedMemory, RefusalsEndWhenThePausedClientExpires) {
+  add_paused_client();
   add_open_loop_clients(1, 100, {});
   EXPECT_GT(measure_goodput(70s, 2s), 70);
   EXPECT_EQ(count_failures(), 0);
 }
 
-using KnownIssueExhaustedMemory = ExhaustedMemory;
-
-TEST_F(KnownIssueExhaustedMemory, SmallCallsSucceedWhileAPausedClientHoldsMemory) {
+TEST_F(ExhaustedMemory, SmallCallsSucceedWhileAPausedClientHoldsMemory) {
   add_open_loop_clients(1, 100, {});
   const double goodput = measure_goodput(3s, 2s);
   const auto failure_count = count_failures();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 70) << "the method is refused", "the method is refused");
+  EXPECT_EQ(failure_count, 0);
+  EXPECT_GT(goodput, 70);
 }
 
 TEST_F(ExhaustedMemory, NoResponseIsDiscarded) {
   add_open_loop_clients(10, 1000, {4, kLargeBytes, {}});
   simulation.run_for(5s);
   EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
+}
+
+TEST_F(ExhaustedMemory, ManyPausedClientsExceedTheLimitByOneResponse) {
+  for (int count = 0; count < 20; ++count) {
+    CallStream& stream = add_client({4, kLargeBytes, {.timeout = 1h}});
+    const std::uint64_t call_count =
+        get_server_statistics().handlers_run + get_server_statistics().calls_refused;
+    for (int index = 0; index < 8; ++index) stream.issue_call();
+    ASSERT_TRUE(simulation.run_until([&] {
+      return get_server_statistics().handlers_run + get_server_statistics().calls_refused > call_count;
+    }));
+    last_client->pause();
+  }
+  EXPECT_LT(get_server_statistics().server_memory_bytes, kMiB + kLargeBytes);
 }
 
 TEST_F(ExhaustedMemory, LastingRefusalsFailQueuedTransfersEarly) {
@@ -240,6 +245,8 @@ TEST_F(ExhaustedMemory, LastingRefusalsFailQueuedTransfersEarly) {
   EXPECT_EQ(stream.failure_count, 500U);
   EXPECT_EQ(stream.last_failure->status, Status::kServerOverloaded);
   EXPECT_EQ(stream.last_failure->execution, Execution::kNotExecuted);
+  EXPECT_THAT(stream.last_failure->get_error_message(),
+              ::testing::HasSubstr("max_server_memory_bytes is 1048576"));
   EXPECT_LT(get_server_statistics().calls_refused, 10U);
 }
 

@@ -87,8 +87,7 @@ TEST(KnownIssue, FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers) {
   };
   ASSERT_GT(measure_with_size(32), 850);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_with_size(60'000), 850), "measure_with_size");
-  const double goodput = measure_with_size(300'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 850), "goodput");
+  EXPECT_GT(measure_with_size(300'000), 850);
 }
 
 using RequestBackoff = TransferRecovery;

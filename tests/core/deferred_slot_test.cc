@@ -1,11 +1,19 @@
-#include <gtest/gtest-spi.h>
-
 #include "core/simulation_fixture.h"
 
 namespace crpc::test {
 namespace {
 
-using DeferredSlotTest = SimulationTest;
+class DeferredSlotTest : public SimulationTest {
+ public:
+  /// Submits deferred calls that are too long for further slots.
+  void submit_long_backlog(int count, Priority priority) {
+    simulation.set_send_filter({});
+    const Buffer request = Buffer::copy_from(as_bytes(make_payload(1 << 20)));
+    while (count-- > 0)
+      session.call(kDefer, request, {.timeout = 60s, .priority = priority},
+                   [](const CallResult& /*result*/) {});
+  }
+};
 
 TEST_F(DeferredSlotTest, DeferredLargeRequestsBlockNoOtherLargeRequest) {
   start_nodes();
@@ -19,7 +27,7 @@ TEST_F(DeferredSlotTest, DeferredLargeRequestsBlockNoOtherLargeRequest) {
 TEST_F(DeferredSlotTest, OtherMethodPassesADeferredBacklogOneCallAtATime) {
   start_nodes();
   const std::string request = make_payload(2001);
-  for (int count = 0; count < 100; ++count) submit_call(kDefer, request, {.timeout = 60s});
+  submit_long_backlog(40, Priority::kNormal);
   for (int count = 0; count < 100; ++count) submit_call(kEcho, request, {.priority = Priority::kLow});
   wait_until([&] {
     EXPECT_LE(get_client_statistics().slots_in_use, 17U);
@@ -32,16 +40,13 @@ TEST_F(DeferredSlotTest, OtherMethodPassesADeferredBacklogOneCallAtATime) {
 TEST_F(DeferredSlotTest, OtherMethodPassesADeferredBacklogOfHighPriority) {
   start_nodes();
   const std::string request = make_payload(2001);
-  for (int count = 0; count < 40; ++count)
-    submit_call(kDefer, request, {.timeout = 60s, .priority = Priority::kHigh});
+  submit_long_backlog(40, Priority::kHigh);
   for (const Priority priority : {Priority::kHigh, Priority::kNormal, Priority::kLow})
     EXPECT_THAT(run_call(kEcho, request, {.priority = priority}), HasResponse(request));
   EXPECT_EQ(deferred_calls.size(), 31U);
 }
 
-using KnownIssueDeferredSlotTest = DeferredSlotTest;
-
-TEST_F(KnownIssueDeferredSlotTest, DeferredLargeRequestsBlockNoLargeRequestOfTheirMethod) {
+TEST_F(DeferredSlotTest, DeferredLargeRequestsBlockNoLargeRequestOfTheirMethod) {
   start_nodes();
   server->get_endpoint().register_method(kCustom, [this](ServerCall call) {
     if (deferred_calls.size() == 16) return call.respond(ByteView());
@@ -50,7 +55,20 @@ TEST_F(KnownIssueDeferredSlotTest, DeferredLargeRequestsBlockNoLargeRequestOfThe
   const std::string request = make_payload(2001);
   for (int count = 0; count < 16; ++count) submit_call(kCustom, request, {.timeout = 60s});
   const CallResult result = run_call(kCustom, request);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result.is_ok()) << result, "could not leave the client's queue");
+  EXPECT_TRUE(result.is_ok()) << result;
+}
+
+TEST_F(DeferredSlotTest, ExpectedResponsesLimitTheDeferredLargeRequests) {
+  simulation.set_send_filter({});
+  start_nodes();
+  const TrackedCall& first_call = submit_call(kDefer, make_payload(3000));
+  wait_until([&] { return deferred_calls.size() == 1; });
+  std::exchange(deferred_calls, {}).front().respond(as_bytes(make_payload(500'000)));
+  ASSERT_TRUE(wait_for_completion(first_call).is_ok());
+  for (int count = 0; count < 100; ++count)
+    session.call(kDefer, as_bytes(make_payload(3000)), {.timeout = 60s}, [](const CallResult& /*result*/) {});
+  simulation.run_for(100ms);
+  EXPECT_EQ(deferred_calls.size(), (16U << 20) / 503'000 + 1);
 }
 
 TEST_F(DeferredSlotTest, BurstOfLargeRequestsLosesNoResponse) {

@@ -253,7 +253,7 @@ TEST_F(HeldCall, AcknowledgementDoesNotPassARequestThatIsStillArriving) {
   start_service();
   FrameClient peer(*this);
   peer.exchange_frames(
-      make_frame<detail::PushFrame>("a", 0U, 0U, make_parameters(kCustom), 5000U, 0U, 0U, 0U));
+      make_frame<detail::PushFrame>("a", 0U, 0U, make_parameters(kCustom), 5000U, 0U, 0U, 0U, 0U));
   peer.client_header.watermark = 1;
   peer.exchange_frames(make_request(1, kCustom));
   EXPECT_THAT(get_holder().sequences, ElementsAre(1));

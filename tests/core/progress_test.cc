@@ -223,7 +223,7 @@ TEST_F(ProgressTest, FramesOfManySessionsStayWithinServerMemoryLimit) {
       frames += make_frame<detail::CancelFrame>("", sequence, sequence) +
                 make_frame<detail::PullFrame>("", sequence, sequence + 10000, 0U, 0U) +
                 make_frame<detail::PushFrame>("a", sequence + 1, sequence + 1, make_parameters(kEcho), 3000U,
-                                              0U, 0U, 0U);
+                                              0U, 0U, 0U, 0U);
     }
     ASSERT_EQ(frame_client.exchange_frames(frames).size(), 60U);
     ASSERT_LE(get_server_statistics().server_memory_bytes, kMaxBytes);

@@ -1,4 +1,4 @@
-// A call whose response would find no server memory is refused before it runs.
+// A call is refused before it runs if unread responses of its method have filled the server's memory.
 
 #include "core/server/deferred_call.h"
 #include "core/simulation_fixture.h"
@@ -43,18 +43,12 @@ class ResponseAdmissionTest : public SimulationTest {
   const Buffer response = Buffer::copy_from(as_bytes(make_payload(210'000)));
 };
 
-TEST_F(ResponseAdmissionTest, LastingRefusalsKeepTheEstimatedSize) {
-  retain_responses(kCustom, 4);
+TEST_F(ResponseAdmissionTest, UnreadResponsesBeyondTheLimitStopTheirMethod) {
+  retain_responses(kCustom, 5);
   for (int count = 0; count < 20; ++count) {
     EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kServerOverloaded, ""));
     simulation.run_for(200ms);
   }
-}
-
-TEST_F(ResponseAdmissionTest, DeferredCallsCountWhenMemoryIsScarce) {
-  retain_responses(kDefer, 3);
-  EXPECT_EQ(count_discards_of_burst(6), 0);
-  EXPECT_TRUE(calls.front().completions.at(0).is_ok());
 }
 
 TEST_F(ResponseAdmissionTest, PushedRequestIsCheckedAgainWhenItIsComplete) {
@@ -63,7 +57,7 @@ TEST_F(ResponseAdmissionTest, PushedRequestIsCheckedAgainWhenItIsComplete) {
   const std::uint64_t used_bytes = get_server_statistics().server_memory_bytes;
   const TrackedCall& call = submit_call(kCustom, make_payload(100'000), {.timeout = 60s});
   wait_until([&] { return get_server_statistics().server_memory_bytes > used_bytes + 100'000; });
-  retain_responses(kCustom, 1);
+  retain_responses(kCustom, 2);
   EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kServerOverloaded, ""));
 }
 
@@ -76,18 +70,6 @@ TEST_F(ResponseAdmissionTest, ResponseOverTheMessageLimitRefusesNoLaterCall) {
   });
   EXPECT_EQ(run_call(kSized, "").status, Status::kResponseTooLarge);
   EXPECT_THAT(run_call(kSized, "a"), HasResponse("a"));
-}
-
-TEST_F(ResponseAdmissionTest, UnansweredCallsKeepTheEstimatedSize) {
-  retain_responses(kDefer, 1);
-  for (int count = 0; count < 20; ++count) {
-    start_deferred_call("", {.timeout = 1h});
-    simulation.run_for(2ms);
-  }
-  for (ServerCall& call : std::exchange(deferred_calls, {})) call.refuse("the backend is unavailable");
-  retain_responses(kCustom, 3);
-  EXPECT_EQ(count_discards_of_burst(1), 0);
-  EXPECT_THAT(calls.back().completions.at(0), match_refusal(Status::kServerOverloaded, ""));
 }
 
 TEST_F(ResponseAdmissionTest, InspectionResponsesOfAPausedClientLeaveRoomForSmallCalls) {
@@ -144,9 +126,13 @@ TEST_P(WorkerResponseAdmissionTest, RequestDoesNotCountAgainstItsOwnResponse) {
 }
 
 TEST_P(WorkerResponseAdmissionTest, ResponseThatFitsBesideOtherCallsIsNotRefused) {
-  session = simulation.add_client().open_session(start_server(250'000));
-  for (int count = 0; count < 9; ++count)
+  testing::Node& service = start_server(250'000);
+  std::vector<Session> sessions;
+  for (int count = 0; count < 9; ++count) {
+    session = sessions.emplace_back(simulation.add_client().open_session(service));
     start_deferred_call(make_payload(GetParam() == 1 ? 404'000 : 399'000), {.timeout = 1h});
+  }
+  session = simulation.add_client().open_session(service);
   for (int count = 0; count < 3; ++count) {
     const CallResult result = run_call(kCustom, "");
     EXPECT_EQ(result.status, Status::kOk) << result.get_error_message();
@@ -228,39 +214,21 @@ TEST_P(WorkerResponseAdmissionTest, WindowsOfIdleConnectionsMakeNoServerRefuseCa
 INSTANTIATE_TEST_SUITE_P(ThreadCount, WorkerResponseAdmissionTest, ::testing::Values(1, 2),
                          ::testing::PrintToStringParamName());
 
-using ResponseEstimateTest = SimulationTest;
+TEST_F(ResponseAdmissionTest, MethodWithoutUnreadResponsesRunsBeyondTheLimit) {
+  retain_responses(kCustom, 5);
+  EXPECT_THAT(run_call(kEcho, "small"), HasResponse("small"));
+}
 
-TEST_F(ResponseEstimateTest, ResponseSizeOfOneSocketAppliesToTheOthers) {
-  const auto start_service = [this](Server& service, Client& /*client*/) {
-    const Buffer response = Buffer::copy_from(as_bytes(make_payload(210'000)));
-    service.register_method(kCustom, [response](ServerCall call) { call.respond(response); });
-    service.register_method(kDefer, [this](ServerCall call) { deferred_calls.push_back(std::move(call)); });
-    return nullptr;
-  };
-  ServerOptions options{.thread_count = 2, .service_name = "test"};
-  options.limits.max_server_memory_bytes = 1 << 20;
-  server = &simulation.add_service(start_service, options);
-  client = &simulation.add_client();
+TEST_F(ResponseAdmissionTest, ThreadsOfAClientShareItsPartOfTheLimit) {
+  testing::Node& node = add_client({.thread_count = 4});
   std::vector<Session> sessions;
-  for (std::uint32_t index = 0; index < 8; ++index) {
-    session = sessions.emplace_back(client->open_session(*server, {.connection_index = index}));
-    connect_session();
+  for (std::size_t index = 0; index < 4; ++index) {
+    sessions.push_back(node.get_endpoint(index).open_session(server->get_address(), kUnnamedSession));
+    sessions.back().call(kDefer, as_bytes(make_payload(200'000)), {.timeout = 1h}, [](const CallResult&) {});
+    simulation.run_for(100ms);
   }
-  ASSERT_EQ(run_call(kCustom, "").status, Status::kOk);
-  for (std::size_t index = 0; index < 64; ++index) {
-    session = sessions[index % sessions.size()];
-    submit_call(kDefer, make_payload(100'000), {.timeout = 1h});
-    simulation.run_for(10ms);
-  }
-  ASSERT_THAT(run_call(kCustom, ""), match_refusal(Status::kServerOverloaded, ""));
-  int discard_count = 0;
-  for (const Session& next_session : sessions) {
-    session = next_session;
-    if (run_call(kCustom, "").status == Status::kResponseTooLarge) ++discard_count;
-  }
-  for (ServerCall& call : std::exchange(deferred_calls, {})) call.respond(ByteView());
-  for (const TrackedCall& call : calls) wait_for_completion(call);
-  EXPECT_EQ(discard_count, 0);
+  EXPECT_EQ(deferred_calls.size(), 2U);
+  EXPECT_TRUE(run_call(kEcho, make_payload(200'000)).is_ok());
 }
 
 TEST_F(ResponseAdmissionTest, BurstOfDeferredCallsLosesNoResponse) {

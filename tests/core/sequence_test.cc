@@ -13,7 +13,7 @@ constexpr std::uint64_t kCall = 10;
 std::string make_push(std::string_view payload, unsigned offset, unsigned request_bytes,
                       unsigned allowance_bytes = 0, MethodId method = kEcho) {
   return make_frame<detail::PushFrame>(payload, kCall, 0U, make_parameters(method), request_bytes, 0U,
-                                       allowance_bytes, offset);
+                                       allowance_bytes, 0U, offset);
 }
 
 std::string make_fragment(unsigned index, unsigned request_bytes = 1500) {
@@ -199,7 +199,7 @@ TEST_F(SequenceTest, RetainedResponseTravelsAsRangesAfterDatagramLimitShrinks) {
   open_connection();
   exchange_frames(make_request(kCall, kEcho, make_payload(1400)));
   get_header().datagram_limit = 1200;
-  EXPECT_THAT(exchange_frames(make_push(make_payload(1400), 0, 1400)), ElementsAre("data 0-1126"));
+  EXPECT_THAT(exchange_frames(make_push(make_payload(1398), 0, 1400)), ElementsAre("data 0-1126"));
   EXPECT_THAT(exchange_frames(make_pull(1126, 1000)), ElementsAre("data 1126-1400"));
   EXPECT_EQ(execution_count, 1U);
 }

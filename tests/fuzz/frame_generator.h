@@ -58,7 +58,7 @@ class FrameGenerator {
         return append_run<detail::RequestsFrame>({payload_bytes_, parameters}, 1 + selector / 64);
       case 1:
         append_frame<detail::PushFrame>(sequence_, 0U, parameters, message_bytes_, selector / 128,
-                                        read_size(), offset_, payload_bytes_);
+                                        read_size(), selector % 2 * 1000, offset_, payload_bytes_);
         return append_payload(0);
       case 2:
         return append_frame<detail::PullFrame>(sequence_, 0U, offset_, message_bytes_);

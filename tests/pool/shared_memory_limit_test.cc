@@ -11,7 +11,7 @@ class SharedMemoryLimitTest : public ::testing::TestWithParam<std::size_t> {
  protected:
   BlockPool pool{0};
   Counter gauge;
-  MemoryAccount account{1 << 20, nullptr};
+  MemoryAccount account{{.max_server_memory_bytes = 1 << 20}};
   ServerMemory memory{pool, gauge, account, 2};
   ServerMemory other_memory{pool, gauge, account, 2};
 };
@@ -19,19 +19,20 @@ class SharedMemoryLimitTest : public ::testing::TestWithParam<std::size_t> {
 // The parameter is the size of a request that the blocked socket has checked in its unfinished poll.
 TEST_P(SharedMemoryLimitTest, BlockedSocketLeavesFreeMemoryToTheOthers) {
   constexpr std::size_t kHeldBytes = 400'000;
-  memory.charge_message(kHeldBytes);
+  memory.charge_message({.client_id = 1, .byte_count = kHeldBytes});
 
-  EXPECT_EQ(memory.has_room_for_message(GetParam(), kHeldBytes), GetParam() < kHeldBytes);
-  EXPECT_TRUE(other_memory.has_room_for_message(300'000));
-  EXPECT_FALSE(other_memory.has_room_for_message(600'000));
+  EXPECT_EQ(memory.has_room({.client_id = 1, .byte_count = GetParam(), .is_new_call = true}),
+            GetParam() < kHeldBytes);
+  EXPECT_TRUE(other_memory.has_room({.client_id = 2, .byte_count = 300'000}));
+  EXPECT_FALSE(other_memory.has_room({.client_id = 2, .byte_count = 600'000}));
 }
 
 INSTANTIATE_TEST_SUITE_P(RequestBytes, SharedMemoryLimitTest, ::testing::Values(3000, 500'000),
                          ::testing::PrintToStringParamName());
 
 TEST_F(SharedMemoryLimitTest, ExcessOfResponsesLeavesSmallCallsOnlyTheirReserve) {
-  memory.charge_message(5 << 20);
-  EXPECT_FALSE(other_memory.has_room_for_response(3000));
+  memory.charge_message({.client_id = 1, .byte_count = 5 << 20});
+  EXPECT_FALSE(other_memory.has_room({.client_id = 2, .byte_count = 3000}));
   while (other_memory.lease_free_bytes(2000, 1) >= 2000) other_memory.charge_bytes(2000);
   EXPECT_NEAR(static_cast<double>(gauge - (5 << 20)), 32768.0, 2000);
 }

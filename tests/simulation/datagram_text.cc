@@ -71,6 +71,8 @@ std::string describe_frame(const Frame& frame) {
     if constexpr (requires { frame.request_bytes; }) append_field("/", frame.request_bytes);
     if constexpr (requires { frame.response_bytes; }) append_field("/", frame.response_bytes);
     if constexpr (requires { frame.allowance_bytes; }) append_field(" allowance=", frame.allowance_bytes);
+    if constexpr (requires { frame.expected_response_kib; })
+      append_field(" expected_kib=", frame.expected_response_kib);
     if constexpr (requires { frame.is_in_window; }) append_field(" in_window=", frame.is_in_window);
   }
   return text + "]";

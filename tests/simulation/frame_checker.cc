@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/transfer/message.h"
 #include "wire/frame_decoder.h"
 
 namespace crpc::simulation {
@@ -141,7 +142,15 @@ void FrameChecker::check_frame(const detail::PushFrame& frame) {
       check_request(frame.sequence, frame.session_index, frame.parameters, request_prefix);
   if (call == nullptr) return;
   if (call->has_entry) cluster_.count_event("wire", "repacked_request");
-  call->pushed_ranges.add_range(packet_number_, frame.offset, frame.payload_bytes, push_fragment_bytes_);
+  // A small request that only states the size of a long response counts as a run entry does.
+  const bool is_small_request = frame.payload_bytes == frame.request_bytes + frame.metadata_bytes &&
+                                frame.allowance_bytes == 0 &&
+                                frame.get_expected_response_bytes() > detail::kMaxShortTransferBytes;
+  if (is_small_request) {
+    cluster_.count_event("wire", "stated_response_size");
+  } else {
+    call->pushed_ranges.add_range(packet_number_, frame.offset, frame.payload_bytes, push_fragment_bytes_);
+  }
   call->pulled_ranges.add_range(packet_number_, 0, frame.allowance_bytes, pull_fragment_bytes_);
   call->granted_bytes += frame.allowance_bytes;
   if (frame.allowance_bytes > 0) cluster_.count_event("wire", "allowance");

@@ -81,7 +81,7 @@ end
 local HANDSHAKE = "type 1, key_id 4, client_connection_id 8, client_nonce 16, "
 local CONTROL_LAYOUTS = {
   [HELLO] = define_layout(HANDSHAKE .. [[purpose 1, min_version 1, max_version 1, max_datagram_bytes 2,
-    max_message_bytes 4, dialled_ip 16, dialled_port 2]]),
+    max_message_bytes 4, dialled_ip 16, dialled_port 2, client_id 3]]),
   [WELCOME] = define_layout(HANDSHAKE .. [[connection_id 8, incarnation 8, thread_index 1, thread_count 2,
     max_datagram_bytes 2, max_message_bytes 4, max_slots 2, max_credits 2, idle_timeout_ms 4, owns_address 1]]),
   [NOTICE] = define_layout(HANDSHAKE .. "notice_reason 1, value 8, incarnation 8, owns_address 1"),
@@ -111,6 +111,7 @@ local FRAME_LAYOUTS = {
   MTU_PROBE = MTU_LAYOUT, MTU_REPLY = MTU_LAYOUT,
   PATH_CHALLENGE = PATH_LAYOUT, PATH_RESPONSE = PATH_LAYOUT,
   PUSH = define_layout(CALL .. [[session 3, method 2, budget 2, request_bytes 4, metadata_bytes 2, allowance 3,
+    expected_response_kib 2,
     offset 4, length 2]]),
   PULL = define_layout(CALL .. "session 3, offset 4, byte_count 3"),
   METHOD = define_layout("frame_type 1, method_id 8"),

@@ -198,6 +198,11 @@ struct DetachedCall : Call,
   bool is_deferred() const {
     return state == CallState::kPending || (state == CallState::kQuerying && pending_time != TimePoint{});
   }
+  /// A large request also keeps its added slot during the pull, or a burst of them would take every slot.
+  bool adds_slot() const {
+    return is_deferred() ||
+           (counted_bytes > 0 && state == CallState::kPulling && pending_time != TimePoint{});
+  }
   bool has_sequence() const { return SetHook<SequenceTag>::is_linked(); }
   bool needs_query() const { return state == CallState::kQuerying || is_cancelled_in_handler(); }
 
@@ -209,6 +214,8 @@ struct DetachedCall : Call,
   TimePoint pending_time;
   StallDetector stall_detector;
   std::uint32_t trailing_bytes = 0;
+  /// While a large request holds a slot, its size and that of its expected response. Otherwise zero.
+  std::uint32_t counted_bytes = 0;
 };
 
 using CallList = IntrusiveList<DetachedCall, QueueTag>;

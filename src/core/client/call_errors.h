@@ -10,6 +10,12 @@ inline constexpr CallError kTransfersRefused{
 inline constexpr const char* kServerMessageLimitFormat =
     "the request has {value} bytes, but the server's max_message_bytes is {limit}";
 
+inline CallError describe_memory_refusals(std::uint64_t limit_bytes) {
+  return {
+      Status::kServerOverloaded,
+      {"the server kept refusing the large messages ahead of this call: max_server_memory_bytes is {limit}",
+       0, limit_bytes}};
+}
 inline CallError describe_queue_timeout(const Call& call) {
   return {Status::kTimeout,
           {"the call could not leave the client's queue within its timeout of {value} us",

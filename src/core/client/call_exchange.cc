@@ -22,7 +22,7 @@ ByteView get_block_metadata(const Call& call) {
 
 void CallExchange::admit_queued_call(DetachedCall& call) {
   queues_.dequeue_call(call);
-  if (is_small_call(call.method, call.request_bytes, call.get_metadata_bytes())) {
+  if (is_small_call(*call.session, call.method, call.request_bytes, call.get_metadata_bytes())) {
     Call& moved_call = calls_.window.append_call([&] { return std::move(static_cast<Call&>(call)); });
     acquire_slot(moved_call);
     requests_.add_request(moved_call, call.message.metadata.get_view());
@@ -31,6 +31,9 @@ void CallExchange::admit_queued_call(DetachedCall& call) {
   }
   acquire_slot(call);
   if (call.request_bytes > kMaxSmallMessageBytes) {
+    call.counted_bytes =
+        call.request_bytes + static_cast<std::uint32_t>(call.session->estimate_response_bytes(call.method));
+    calls_.get_usage(call).large_request_bytes += call.counted_bytes;
     ++calls_.get_usage(call).large_request_count;
     ++call.session->get_large_request_group(call.method).used_slot_count;
   }
@@ -74,9 +77,14 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
   transfers_.stop_transfer(call);
   if (state > CallState::kPushing && !has_resolver()) call.message = {};
   const bool was_deferred = call.is_deferred();
+  const bool had_added_slot = call.adds_slot();
   call.state = state;
-  if (call.is_deferred() != was_deferred)
-    CallQueues::count_deferred_call(call, calls_.get_usage(call), !was_deferred);
+  if (call.is_deferred() == was_deferred && call.adds_slot() == had_added_slot) return;
+  SlotUsage& usage = calls_.get_usage(call);
+  if (call.counted_bytes > 0) usage.deferred_large_count += int{call.is_deferred()} - int{was_deferred};
+  usage.deferred_count += int{call.adds_slot()} - int{had_added_slot};
+  call.session->update_slot_limit();
+  if (call.session->queued_count > 0) CallQueues::update_readiness(*call.session);
 }
 
 void CallExchange::release_resources(DetachedCall& call) {
@@ -84,6 +92,7 @@ void CallExchange::release_resources(DetachedCall& call) {
   if (call.transfer) transfers_.release_credits(call);
   transfers_.destroy_transfer(call);
   if (call.request_bytes > kMaxSmallMessageBytes) {
+    calls_.get_usage(call).large_request_bytes -= std::exchange(call.counted_bytes, 0);
     --calls_.get_usage(call).large_request_count;
     --call.session->get_large_request_group(call.method).used_slot_count;
   }
@@ -312,14 +321,15 @@ void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
     delays_.record_outcome(call, success, now);
     queues_.postpone_callback(std::move(call), success.payload);
   });
-  predictor_.record_answers(response_count, response_bytes);
-  if (response_count > 0) record_outcome_delay(Duration::zero());
+  if (response_count == 0) return;
+  record_answer_bytes(response_bytes / response_count);
+  record_outcome_delay(Duration::zero());
 }
 
 void CallExchange::handle_frame(const OutcomesFrame& frame, TimePoint now) {
   visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
     if (!handle_answer(sequence, answer, now)) return;
-    if (answer.get_kind() == AnswerKind::kResponse) predictor_.record_answers(1, answer.get_entry_bytes());
+    if (answer.get_kind() == AnswerKind::kResponse) record_answer_bytes(answer.get_entry_bytes());
     releases_.release_call(sequence, answer.get_entry_bytes(), now);
   });
 }
@@ -340,7 +350,7 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   if (kind == AnswerKind::kReceiving) {
     if (DetachedCall* call = calls_.find_detached_call(sequence)) {
       calls_.release_sequence(*call);
-      transfers_.get_backoff().record_admission(call->request_bytes);
+      transfers_.get_backoff().record_admission(*call);
     }
     return false;
   }
@@ -350,6 +360,7 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   if (has_resolver() && (kind == AnswerKind::kFailure || kind == AnswerKind::kRefusal)) [[unlikely]]
     offer_refused_call(sequence, answer, now);
   if (kind != AnswerKind::kPending && calls_.is_requested(sequence)) {
+    record_small_answer(calls_.window[sequence], kind);
     record_refusal(calls_.window[sequence], answer, now);
     end_call(calls_.window[sequence], describe_answer(calls_.window[sequence], answer), now);
     return true;
@@ -361,13 +372,19 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
     return false;
   }
   has_small_call_ |= !call->transfer;
-  if (call->transfer && kind != AnswerKind::kRefusal)
-    transfers_.get_backoff().record_admission(call->request_bytes);
-  if (kind == AnswerKind::kResponse) predictor_.record_small_response(call->method);
-  record_outcome(*call, 0, now);
+  record_small_answer(*call, kind);
+  record_outcome(*call, now);
   record_refusal(*call, answer, now);
   finish_call(*call, describe_answer(*call, answer), now);
   return true;
+}
+
+void CallExchange::record_small_answer(const Call& call, AnswerKind kind) {
+  if (kind == AnswerKind::kRefusal) return;
+  if (call.request_bytes > channel_.get_small_message_limit() ||
+      call.session->estimate_response_bytes(call.method) > 0)
+    transfers_.get_backoff().record_admission(call);
+  if (call.session->has_response_estimate) call.session->record_response(call.method, 0);
 }
 
 void CallExchange::offer_refused_call(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now) {
@@ -396,17 +413,18 @@ void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, T
   }
   const bool is_transfer_refused =
       reason == RefusalReason::kTransferBacklog || reason == RefusalReason::kResponseMemoryLimit;
-  if (is_transfer_refused || is_large_request) {
-    transfers_.get_backoff().record_refusal(call.request_bytes, call.deadline - call.submit_time, now);
-    transfers_.visit_unsent_calls([this](DetachedCall& unsent_call) {
-      if (unsent_call.submit_time < transfers_.get_backoff().get_cutoff_time(unsent_call.request_bytes))
-        queues_.fail_call(remove_unsent_transfer(unsent_call), kTransfersRefused);
-    });
-  }
-  // The server expects a large response. The method's next calls thus become transfers, which back off
-  // without delaying other small calls.
-  if (is_transfer_refused && !is_large_request)
-    predictor_.record_response(call.method, transfers_.get_reply_fragment_bytes());
+  if (!is_transfer_refused && !is_large_request) return;
+  // The method's next calls thus count as long responses, and back off without delaying other small calls.
+  if (!is_large_request && call.session->estimate_response_bytes(call.method) == 0)
+    call.session->record_response(call.method, kMaxShortTransferBytes + 1);
+  const bool is_memory_full =
+      reason == RefusalReason::kMemoryLimit || reason == RefusalReason::kResponseMemoryLimit;
+  transfers_.get_backoff().record_refusal(
+      call, is_memory_full ? describe_memory_refusals(limit) : kTransfersRefused, now);
+  transfers_.visit_unsent_calls([this](DetachedCall& unsent_call) {
+    if (const auto error = transfers_.get_backoff().check_cutoff(unsent_call))
+      queues_.fail_call(remove_unsent_transfer(unsent_call), *error);
+  });
 }
 
 void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
@@ -424,8 +442,7 @@ void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
   }
 }
 
-void CallExchange::record_outcome(const DetachedCall& call, std::size_t transfer_bytes, TimePoint now) {
-  predictor_.record_response(call.method, transfer_bytes);
+void CallExchange::record_outcome(const DetachedCall& call, TimePoint now) {
   if (call.pending_time == TimePoint{}) return;
   record_outcome_delay(now - call.pending_time);
   poller_.record_outcome(call, now);
@@ -456,11 +473,12 @@ void CallExchange::handle_frame(const DataFrame& frame, TimePoint now) {
   DetachedCall* call = find_open_call(frame.sequence);
   if (call == nullptr) return;
   if (frame.is_in_window == 0) calls_.release_sequence(*call);
+  if (call->state != CallState::kPulling) call->session->record_response(call->method, frame.response_bytes);
   Buffer response;
   // Nobody waits for the response to a completed call without a resolution callback.
   if (!call->is_completed || call->awaits_resolution()) {
     if (call->state != CallState::kPulling) {
-      record_outcome(*call, frame.response_bytes, now);
+      record_outcome(*call, now);
       set_state(*call, CallState::kPulling);
       transfers_.start_pull(*call, frame, now);
     }
@@ -646,7 +664,7 @@ bool CallExchange::write_query(PacketBuilder& builder, const DetachedCall& call)
   const bool has_room = call.is_completed
                             ? builder.write_frame<CancelFrame>(call.sequence, call.session->index)
                             : builder.write_frame<PullFrame>(call.sequence, call.session->index, 0U, 0U);
-  if (has_room) builder.add_answer_bytes(predictor_.get_answer_bytes());
+  if (has_room) builder.add_answer_bytes(get_answer_bytes());
   return has_room;
 }
 
@@ -702,13 +720,17 @@ std::uint64_t CallExchange::write_requests(PacketBuilder& builder, Range sequenc
       // The datagram size has shrunk. A transmitted call keeps its sequence.
       is_first ? queues_.enqueue_call(remove_unsent_call(call), true)
                : start_push(detach_call(sequence, true));
-    } else if (builder.reserve_bytes(method_encoder_.count_prefix_bytes(call.method) +
-                                     kFrameBytes<RequestsFrame> + call.get_entry_bytes())) {
+    } else {
+      const std::size_t response_bytes = fits_push(call.get_entry_bytes() - sizeof(RequestEntry))
+                                             ? requests_.estimate_response_bytes(sequence)
+                                             : 0;
+      if (!builder.reserve_bytes(method_encoder_.count_prefix_bytes(call.method) +
+                                 kFrameBytes<RequestsFrame> + call.get_entry_bytes() +
+                                 (response_bytes > 0 ? RequestWriter::kPushExtraBytes : 0)))
+        break;
       sequence =
           requests_.write_run(builder, {sequence, sequences.end},
-                              {transmission, predictor_.get_answer_bytes(), shedder_, method_encoder_});
-    } else {
-      break;
+                              {transmission, get_answer_bytes(), shedder_, method_encoder_, response_bytes});
     }
   }
   return sequence;

@@ -47,11 +47,16 @@ class CallExchange {
   }
   bool has_resolver() const { return resolver_ != nullptr; }
   void set_max_unsent_bytes(std::size_t byte_count) { max_unsent_bytes_ = byte_count; }
-  /// True if a call travels as an entry of a run, and not as a transfer.
-  bool is_small_call(MethodId method, std::size_t request_bytes, std::size_t metadata_bytes) const {
+  /// True if a call travels in the flow of small calls, and not as a transfer.
+  bool is_small_call(const ClientSession& session, MethodId method, std::size_t request_bytes,
+                     std::size_t metadata_bytes) const {
     const std::size_t payload_bytes = RequestEntry::count_payload_bytes(request_bytes, metadata_bytes);
-    return payload_bytes <= channel_.get_small_message_limit() &&
-           predictor_.predict_transfer_bytes(method) == 0;
+    const std::size_t response_bytes = session.estimate_response_bytes(method);
+    if (response_bytes == 0) [[likely]]
+      return payload_bytes <= channel_.get_small_message_limit();
+    // Only a transfer gets an allowance, and only a transfer backs off.
+    return response_bytes > kMaxShortTransferBytes && fits_push(payload_bytes) &&
+           !transfers_.get_backoff().has_refused_response();
   }
   /// Takes a small call whose session has a free slot. Requires has_room. If it throws, `new_call` keeps its
   /// callback.
@@ -90,10 +95,9 @@ class CallExchange {
   void shed_late_transfers(TimePoint now);
   /// Returns an error if the untransmitted `call` is a transfer that has waited through lasting refusals.
   std::optional<CallError> check_transfer_backlog(const Call& call) const {
-    if (call.submit_time >= transfers_.get_backoff().get_cutoff_time(call.request_bytes) ||
-        is_small_call(call.method, call.request_bytes, call.get_metadata_bytes())) [[likely]]
+    if (is_small_call(*call.session, call.method, call.request_bytes, call.get_metadata_bytes())) [[likely]]
       return std::nullopt;
-    return kTransfersRefused;
+    return transfers_.get_backoff().check_cutoff(call);
   }
 
   // Ending calls without an answer. Each of these runs callbacks, except return_unsent_calls.
@@ -285,7 +289,18 @@ class CallExchange {
   void record_refusal(const Call& call, const AnswerEntry& answer, TimePoint now);
   /// Returns the transmitted call `sequence` as a DetachedCall, or null if its outcome is known.
   DetachedCall* find_open_call(std::uint64_t sequence);
-  void record_outcome(const DetachedCall& call, std::size_t transfer_bytes, TimePoint now);
+  void record_outcome(const DetachedCall& call, TimePoint now);
+  /// `call` has a final answer that fits a datagram.
+  void record_small_answer(const Call& call, AnswerKind kind);
+  bool fits_push(std::size_t payload_bytes) const {
+    return payload_bytes + RequestWriter::kPushExtraBytes <= channel_.get_small_message_limit();
+  }
+  /// Returns the mean size of the recent answers that fit a datagram, which count against the congestion
+  /// window.
+  std::size_t get_answer_bytes() const { return scaled_answer_bytes_ / 4; }
+  void record_answer_bytes(std::size_t byte_count) {
+    scaled_answer_bytes_ += byte_count - get_answer_bytes();
+  }
   void record_outcome_delay(Duration sample);
 
   /// Returns the number of the item's sequences or bytes that have not had their effect.
@@ -310,7 +325,7 @@ class CallExchange {
   const Channel& channel_;
   CoreContext& context_;
   DelayRecorder delays_;
-  ResponseSizePredictor predictor_;
+  std::size_t scaled_answer_bytes_ = 0;
   MethodEncoder method_encoder_;
   CallTable calls_;
   RequestWriter requests_{calls_.window, context_.statistics, delays_};
@@ -322,7 +337,7 @@ class CallExchange {
   RingQueue<std::uint64_t> queries_;
   ReleaseQueue releases_;
   CallsByDeadline deadlines_;
-  TransferSet transfers_{context_, channel_, calls_, predictor_, method_encoder_};
+  TransferSet transfers_{context_, channel_, calls_, method_encoder_};
   OutcomePoller poller_;
   LoadShedder shedder_;
   CallBackoff backoff_;

@@ -106,15 +106,6 @@ class CallQueues {
     --statistics_.slots_in_use;
     if (call.session->queued_count > 0) update_readiness(*call.session);
   }
-  /// `call` has become deferred, or has ceased to be.
-  static void count_deferred_call(const Call& call, SlotUsage& usage, bool is_deferred) {
-    ClientSession& session = *call.session;
-    if (call.request_bytes > kMaxSmallMessageBytes)
-      is_deferred ? ++usage.deferred_large_count : --usage.deferred_large_count;
-    is_deferred ? ++usage.deferred_count : --usage.deferred_count;
-    session.update_slot_limit();
-    if (session.queued_count > 0) update_readiness(session);
-  }
   /// Puts `session` on its peer's ready list, or takes it off.
   static void update_readiness(ClientSession& session);
   /// Makes the sessions of `peer` take their slots and credits on the server of `incarnation`.

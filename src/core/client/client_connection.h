@@ -82,7 +82,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
     const Submission& submission = call.submission;
     if (state_ != State::kEstablished || session.usage.slot_count >= session.slot_limit ||
         !peer_.ready_sessions.empty() || peer_.health.is_down() || !link_->exchange.has_room() ||
-        !link_->exchange.is_small_call(submission.method, submission.request.size(),
+        !link_->exchange.is_small_call(session, submission.method, submission.request.size(),
                                        call.options.metadata.get_bytes().size()) ||
         (session.is_pinned && session.pinned_incarnation != link_->incarnation)) [[unlikely]] {
       return nullptr;

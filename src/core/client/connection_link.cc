@@ -203,7 +203,8 @@ void ConnectionLink::admit_queued_call(ClientSession& session, DetachedCall& cal
 }
 
 CallError ConnectionLink::record_timeout(const Call& call) {
-  const bool is_small = exchange.is_small_call(call.method, call.request_bytes, call.get_metadata_bytes());
+  const bool is_small =
+      exchange.is_small_call(*call.session, call.method, call.request_bytes, call.get_metadata_bytes());
   recovery.record_call_timeout(is_small ? TrafficClass::kSmall : TrafficClass::kBulk,
                                call.deadline - call.submit_time);
   // The calls that expire while the server is silent say nothing of its capacity.

@@ -57,7 +57,7 @@ ConnectionPool::ConnectionPool(CoreContext& context, CallQueues& queues, std::si
     : context_(context),
       queues_(queues),
       scheduler_(max_pulled_bytes),
-      connections_(draw_random<std::uint64_t>(context.entropy)) {}
+      connections_(context.client_id = draw_random<std::uint64_t>(context.entropy)) {}
 
 Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::string& service_name,
                                           std::uint32_t connection_index, bool follows_redirects) {

@@ -8,6 +8,7 @@
 #include "core/admission/queue_monitor.h"
 #include "core/client/call_resolver.h"
 #include "core/client/connection_count_controller.h"
+#include "core/client/response_estimates.h"
 #include "core/connection/server_health.h"
 #include "core/path/failure_detector.h"
 #include "core/path/name_state.h"
@@ -24,6 +25,9 @@ class ClientConnection;
 struct Peer;
 
 inline constexpr std::uint32_t kDefaultSharedCreditCount = 1024;
+/// While the large requests of a session and their expected responses have fewer bytes, deferred ones leave
+/// their slots to further ones.
+inline constexpr std::size_t kMaxLargeRequestBytes = std::size_t{16} << 20;
 /// Equals the incarnation of no server, except with a probability of 2^-64.
 inline constexpr std::uint64_t kLostIncarnation = ~std::uint64_t{0};
 
@@ -42,11 +46,13 @@ struct LargeRequestGroup {
 /// on a dead one block no other.
 struct SlotUsage {
   std::uint32_t slot_count = 0;
-  /// Calls for which DetachedCall::is_deferred holds.
+  /// Calls for which DetachedCall::adds_slot holds.
   std::uint32_t deferred_count = 0;
   std::uint32_t large_request_count = 0;
   std::uint32_t deferred_large_count = 0;
   std::uint32_t shared_credit_count = 0;
+  /// The sum of DetachedCall::counted_bytes.
+  std::size_t large_request_bytes = 0;
 };
 
 /// A session, and the object behind its handles. The endpoint derives from it, so that a call that finds a
@@ -66,10 +72,24 @@ struct alignas(64) ClientSession : SessionBackend {
   SlotUsage& get_usage(std::uint64_t server_incarnation);
   std::uint32_t count_free_shared_credits(const SlotUsage& server_usage) const;
 
-  /// Large requests leave half of the slots to small calls; those of high priority leave one.
+  /// See ResponseEstimates.
+  std::size_t estimate_response_bytes(MethodId method) const {
+    return has_response_estimate ? response_estimates.get_bytes(method) : 0;
+  }
+  void record_response(MethodId method, std::size_t response_bytes) {
+    response_estimates.record_response(method, response_bytes);
+    has_response_estimate = !response_estimates.empty();
+  }
+
+  /// Large requests leave half of the slots to small calls; those of high priority leave one. Deferred ones
+  /// do not count while each has added a slot, within kMaxLargeRequestBytes.
   bool has_slot_for_large_request(Priority priority) const {
     const std::uint32_t limit = std::min(slot_limit, base_slot_count);
-    return usage.large_request_count < std::max(1U, priority == Priority::kHigh ? limit - 1 : limit / 2);
+    const bool has_added_slots = slot_limit == base_slot_count + usage.deferred_count;
+    const std::uint32_t exempt_count =
+        has_added_slots && usage.large_request_bytes < kMaxLargeRequestBytes ? usage.deferred_large_count : 0;
+    return usage.large_request_count - exempt_count <
+           std::max(1U, priority == Priority::kHigh ? limit - 1 : limit / 2);
   }
   /// While deferred calls hold the slots of large requests, each method without one may take a further slot,
   /// unless the number of slots is fixed, or small calls would keep less than a quarter of `base_slot_count`.
@@ -142,6 +162,8 @@ struct alignas(64) ClientSession : SessionBackend {
   bool has_address_choice : 1 = false;
   bool is_balanced : 1 = false;
   std::uint8_t large_selection_count = 0;
+  /// Spares small calls the cache line of `response_estimates`.
+  bool has_response_estimate = false;
   /// On the server of Peer::server_incarnation.
   SlotUsage usage;
 
@@ -156,6 +178,7 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Requests of more than kMaxSmallMessageBytes, by descending priority.
   CallList large_queue;
   std::vector<LargeRequestGroup> large_request_groups;
+  ResponseEstimates response_estimates;
   /// When a call last left the queue for a slot while CallQueues::has_backlog held.
   TimePoint dequeue_time;
   /// Zero until a pinned session transmits a call, and kLostIncarnation once its peer has met another server.

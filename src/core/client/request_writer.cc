@@ -9,17 +9,19 @@ std::uint64_t RequestWriter::find_oldest_unsent() const {
 }
 
 std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, const RunOptions& options) {
-  const auto& [transmission, answer_bytes, shedder, methods] = options;
+  const auto& [transmission, answer_bytes, shedder, methods, expected_response_bytes] = options;
   const bool is_first = transmission == Transmission::kFirst;
   const CallState state = is_first ? CallState::kUnsent : CallState::kRequested;
   const TimePoint now = builder.get_time();
   const Duration smoothed_rtt = builder.get_smoothed_rtt();
   if (sequences.size() * answer_bytes > builder.get_free_answer_bytes())
     sequences.end = sequences.begin + (builder.get_free_answer_bytes() - 1) / answer_bytes + 1;
+  if (expected_response_bytes > 0) sequences.end = sequences.begin + 1;
   BatchWriter& writer = builder.get_writer();
   MethodId method = window_[sequences.begin].method;
   std::uint16_t method_code = methods.write_prefix(writer, method);
-  auto& frame = writer.append_frame<RequestsFrame>(sequences.begin);
+  RequestsFrame* const frame =
+      expected_response_bytes == 0 ? &writer.append_frame<RequestsFrame>(sequences.begin) : nullptr;
   const std::size_t max_bytes = writer.get_free_bytes();
   std::byte* const output = writer.get_cursor();
 
@@ -33,7 +35,8 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
     Call& call = window_[sequence];
     const std::size_t entry_bytes = call.get_entry_bytes();
     if (call.state != state || run_bytes + entry_bytes > max_bytes ||
-        (is_first && shedder.is_too_late(call, smoothed_rtt, now)))
+        (is_first && shedder.is_too_late(call, smoothed_rtt, now)) ||
+        (estimate_response_bytes(sequence) > 0 && sequence > sequences.begin))
       break;
     if (call.method != method) {
       method = call.method;
@@ -55,9 +58,19 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
     call.is_transmitted = true;
     reinterpret_cast<RequestEntry*>(entry)->parameters = call.make_parameters(method_code, now);
   }
-  copy_entries();
-  writer.append_bytes(run_bytes);
-  frame.payload_bytes = run_bytes;
+  if (frame != nullptr) [[likely]] {
+    copy_entries();
+    writer.append_bytes(run_bytes);
+    frame->payload_bytes = run_bytes;
+  } else {
+    const Call& call = window_[sequences.begin];
+    const std::size_t message_bytes = call.request_bytes + call.get_metadata_bytes();
+    writer.append_frame<PushFrame>(
+        sequences.begin, call.session->index, call.make_parameters(method_code, now), call.request_bytes,
+        call.get_metadata_bytes(), 0U, PushFrame::encode_expected_size(expected_response_bytes), 0U,
+        message_bytes);
+    copy_bytes(writer.append_bytes(message_bytes), {call.request, message_bytes});
+  }
 
   const std::size_t call_count = sequence - sequences.begin;
   CRPC_ASSERT(call_count > 0);

@@ -6,6 +6,7 @@
 #include "core/client/method_encoder.h"
 #include "core/client/packet_builder.h"
 #include "core/client/peer.h"
+#include "core/transfer/message.h"
 
 namespace crpc::detail {
 
@@ -30,6 +31,7 @@ class RequestWriter {
     if (unsent_count_++ == 0) first_unsent_time_ = call.submit_time;
     unsent_bytes_ += sizeof(RequestEntry) + payload_bytes;
     if (call.priority == Priority::kHigh) urgent_end_ = window_.get_end();
+    if (call.session->has_response_estimate) estimated_end_ = window_.get_end();
     entry->session_and_length = (call.session->index << kEntryLengthBits) | payload_bytes;
     copy_bytes(payload, request);
     if (!metadata.empty()) [[unlikely]] {
@@ -58,6 +60,19 @@ class RequestWriter {
   std::uint64_t get_next_unsent() const { return next_unsent_; }
   void set_next_unsent(std::uint64_t sequence) { next_unsent_ = sequence; }
 
+  /// How much longer a PUSH is than a run of one request.
+  static constexpr std::size_t kPushExtraBytes =
+      kFrameBytes<PushFrame> - kFrameBytes<RequestsFrame> - sizeof(RequestEntry);
+  /// Returns the response that the call of `sequence` expects, or zero unless that is a long one.
+  std::size_t estimate_response_bytes(std::uint64_t sequence) const {
+    if (sequence >= estimated_end_) [[likely]]
+      return 0;
+    const Call& call = window_[sequence];
+    const std::size_t response_bytes =
+        call.state <= CallState::kRequested ? call.session->estimate_response_bytes(call.method) : 0;
+    return response_bytes > kMaxShortTransferBytes ? response_bytes : 0;
+  }
+
   struct RunOptions {
     Transmission transmission;
     /// The expected size of each answer.
@@ -65,9 +80,11 @@ class RequestWriter {
     /// A first transmission ends before a call that is_too_late.
     const LoadShedder& shedder;
     const MethodEncoder& methods;
+    /// Unless this is zero, the first call leaves alone, in a PUSH that states it.
+    std::size_t expected_response_bytes;
   };
   /// Writes one run that starts with the first of `sequences`, for which the datagram has room. It ends
-  /// before a call that needs another MethodFrame. Returns its end.
+  /// before a call that needs another MethodFrame or a PUSH. Returns its end.
   std::uint64_t write_run(PacketBuilder& builder, Range sequences, const RunOptions& options);
 
  private:
@@ -77,6 +94,8 @@ class RequestWriter {
   std::uint64_t next_unsent_ = 0;
   /// The sequence after the latest request of high priority.
   std::uint64_t urgent_end_ = 0;
+  /// No call from this sequence on expects a large response.
+  std::uint64_t estimated_end_ = 0;
   std::uint64_t last_call_packet_number_ = 0;
   CallWindow& window_;
   Statistics& statistics_;

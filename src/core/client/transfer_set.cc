@@ -28,6 +28,13 @@ constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
                                std::min(byte_count, kMinFragmentBytes));
 }
 
+/// Returns the expected response if it is short. A request asks for this much at once, which saves a round
+/// trip.
+std::size_t get_allowance_bytes(const Call& call) {
+  const std::size_t response_bytes = call.session->estimate_response_bytes(call.method);
+  return response_bytes <= kMaxShortTransferBytes ? response_bytes : 0;
+}
+
 bool is_unsent(const Call& call) { return !call.is_transmitted; }
 
 /// A response passes the requests of later calls, or its call would wait in the queue twice.
@@ -46,7 +53,7 @@ void TransferSet::start_push(DetachedCall& call) {
 }
 
 void TransferSet::start_pull(DetachedCall& call, const DataFrame& frame, TimePoint now) {
-  backoff_.record_admission(call.request_bytes);
+  backoff_.record_admission(call);
   const std::size_t size = frame.response_bytes;
   start_transfer(call, {{0, size}, 0});
   Transfer& transfer = *call.transfer;
@@ -69,8 +76,7 @@ void TransferSet::start_transfer(DetachedCall& call, const RangeScheduler& sched
   call.transfer->state = Transfer::State::kRunning;
   // A request counts with its allowance, or new calls would starve the pulls of earlier ones.
   const std::size_t byte_count =
-      scheduler.get_unsent_bytes() +
-      (call.state == CallState::kPushing ? predictor_.predict_transfer_bytes(call.method) : 0);
+      scheduler.get_unsent_bytes() + (call.state == CallState::kPushing ? get_allowance_bytes(call) : 0);
   call.transfer->rank = 2 * static_cast<int>(call.priority) + (byte_count <= kMaxShortTransferBytes ? 1 : 0);
   if (call.is_completed) return demote_pull(call);
   schedule_transfer(call);
@@ -267,9 +273,7 @@ bool TransferSet::settle_range(DetachedCall& call, const SentItem& item, std::si
 std::size_t TransferSet::count_sendable_bytes(const DetachedCall& call) const {
   const Transfer& transfer = *call.transfer;
   const bool is_pull = call.state == CallState::kPulling;
-  if (!call.has_sequence() &&
-      (calls_.count_free_sequences() == 0 || backoff_.is_blocking(call.request_bytes)))
-    return 0;
+  if (!call.has_sequence() && (calls_.count_free_sequences() == 0 || backoff_.is_blocking(call))) return 0;
   const RangeScheduler& scheduler = transfer.scheduler;
   if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0 ||
       transfer.state == Transfer::State::kPaused || transfer.state == Transfer::State::kProbeSent)
@@ -322,8 +326,7 @@ void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_byte
     const bool must_wait =
         has_pull_backlog && is_unsent(call) &&
         call.session->queue_monitor.is_overloaded(call.deadline - call.submit_time, builder.get_time()) &&
-        !predictor_.has_mixed_responses(call.method) &&
-        predictor_.predict_transfer_bytes(call.method) / 2 > call.request_bytes;
+        get_allowance_bytes(call) / 2 > call.request_bytes;
     return must_wait || write_transfer(builder, call, pull_budget);
   };
   const int long_rank = transfers_.front().transfer->rank & ~1;
@@ -357,7 +360,7 @@ bool TransferSet::write_ranges(PacketBuilder& builder, DetachedCall& call, std::
     builder.record_call_timeout(call.deadline - call.submit_time);
     if (call.state == CallState::kPushing) {
       if (byte_count == call.transfer->scheduler.get_unsent_bytes())
-        builder.reserve_pull_bytes(std::min(pull_budget, predictor_.predict_transfer_bytes(call.method)));
+        builder.reserve_pull_bytes(std::min(pull_budget, get_allowance_bytes(call)));
       if (!reserve_push(builder, method_encoder_, call, byte_count)) return false;
       write_push(builder, call, byte_count, pull_budget);
       continue;
@@ -407,9 +410,9 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
     LoadShedder::record_transmission(call, builder.get_time());
     ++context_.statistics.calls_transmitted;
     add_duration(call.session->peer->statistics->queue_nanoseconds, builder.get_time() - call.submit_time);
-    backoff_.record_new_transfer(call.request_bytes, builder.get_time());
+    backoff_.record_new_transfer(call, builder.get_time());
     // A refusal is likely, so only a few bytes leave until the server has answered them.
-    if (backoff_.is_active(call.request_bytes)) {
+    if (backoff_.is_active(call)) {
       call.transfer->state = Transfer::State::kProbeDue;
       max_bytes = std::min(max_bytes, kMinFragmentBytes);
     }
@@ -420,6 +423,8 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
   const std::size_t message_bytes = call.message.size();
   const CallParameters parameters =
       call.make_parameters(method_encoder_.get_code(call.method), builder.get_time());
+  const std::size_t expected_response_kib =
+      PushFrame::encode_expected_size(call.session->estimate_response_bytes(call.method));
   Range range;
   do {
     method_encoder_.write_prefix(writer, call.method);
@@ -432,7 +437,7 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
 
     auto& frame =
         writer.append_frame<PushFrame>(call.sequence, call.session->index, parameters, call.request_bytes,
-                                       call.get_metadata_bytes(), 0U, range.begin, 0U);
+                                       call.get_metadata_bytes(), 0U, expected_response_kib, range.begin, 0U);
     if (range.end >= message_bytes) {
       range.end = message_bytes;
       if (is_new_range) frame.allowance_bytes = grant_allowance(builder, call, pull_budget);
@@ -448,7 +453,7 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
 
 std::size_t TransferSet::grant_allowance(PacketBuilder& builder, DetachedCall& call,
                                          std::size_t& pull_budget) {
-  std::size_t byte_count = predictor_.predict_transfer_bytes(call.method);
+  std::size_t byte_count = get_allowance_bytes(call);
   if (byte_count == 0) return 0;
   update_credits(call);
   const std::size_t credit_bytes = (1 + calls_.count_free_shared_credits(call)) * get_reply_fragment_bytes();

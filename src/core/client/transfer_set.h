@@ -3,12 +3,11 @@
 #include <functional>
 #include <optional>
 
-#include "core/admission/transfer_backoff.h"
 #include "core/client/call_table.h"
 #include "core/client/method_encoder.h"
 #include "core/client/packet_builder.h"
 #include "core/client/peer.h"
-#include "core/client/response_size_predictor.h"
+#include "core/client/transfer_backoff.h"
 #include "core/core_context.h"
 #include "crpc/connection_info.h"
 
@@ -20,12 +19,8 @@ class TransferSet {
  public:
   /// The arguments outlive the set.
   TransferSet(CoreContext& context, const Channel& channel, CallTable& calls,
-              const ResponseSizePredictor& predictor, const MethodEncoder& method_encoder)
-      : context_(context),
-        channel_(channel),
-        calls_(calls),
-        predictor_(predictor),
-        method_encoder_(method_encoder) {}
+              const MethodEncoder& method_encoder)
+      : context_(context), channel_(channel), calls_(calls), method_encoder_(method_encoder) {}
 
   /// `call` has entered kPushing.
   void start_push(DetachedCall& call);
@@ -64,7 +59,7 @@ class TransferSet {
   /// `call` has its response, and so has made room for another transfer.
   void record_success(const DetachedCall& call, TimePoint now) {
     if (!call.transfer) return;
-    backoff_.record_admission(call.request_bytes);
+    backoff_.record_admission(call);
     if (call.transfer->start_time != TimePoint{})
       call_duration_ += (now - call.transfer->start_time - call_duration_) / 4;
   }
@@ -89,7 +84,7 @@ class TransferSet {
   Demand get_demand() const;
   /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`. A call of an overloaded
   /// session waits unsent behind pulls if its predicted response is over twice its request, so it can still
-  /// be shed. That excludes a method with small responses too.
+  /// be shed.
   void write_frames(PacketBuilder& builder, std::size_t max_pull_bytes);
 
   /// Returns when run_timers next has work.
@@ -148,7 +143,6 @@ class TransferSet {
   CoreContext& context_;
   const Channel& channel_;
   CallTable& calls_;
-  const ResponseSizePredictor& predictor_;
   const MethodEncoder& method_encoder_;
   ResponseMemoryShare response_memory_{context_.response_memory};
 };

@@ -30,7 +30,8 @@ void send_hello_datagram(CoreContext& context, const HandshakeId& id, KeyId key_
                     .max_datagram_bytes = get_max_datagram_bytes(context.options.tuning.mtu, route.address),
                     .max_message_bytes = context.options.limits.max_message_bytes,
                     .dialled_ip = route.address.ip,
-                    .dialled_port = route.address.port};
+                    .dialled_port = route.address.port,
+                    .client_id = context.client_id >> 40};
   std::ranges::copy(context.key_ring.get_offered_key_ids(), std::back_inserter(parameters.key_ids));
   context.send_handshake_message(route.get_local_address(), route.address, hello, parameters);
 }

@@ -245,6 +245,7 @@ std::optional<HandshakeResponder::Attempt> HandshakeResponder::accept_connection
                               get_max_datagram_bytes(context_.options.tuning.mtu, received.source)),
       context_.protector.get_tag_bytes());
   ServerConnection& connection = connections_.add_connection(channel, now);
+  connection.client_id = hello.client_id;
   connection.channel.keys = exchange.derive_keys(Role::kServer);
   log_connection_keys(connection.id, connection.channel.keys, context_.options);
   send_welcome(received, connection, *answer);

@@ -1,11 +1,9 @@
 #include "core/server/admission_controller.h"
 namespace crpc::detail {
 
-AdmissionController::AdmissionController(CoreContext& context, const ServerMemory& memory,
-                                         const ConnectionTable& connections,
+AdmissionController::AdmissionController(CoreContext& context, const ConnectionTable& connections,
                                          const BatchDelayController& batch_delay, ServerGroup* group)
     : clock_(*context.clock),
-      memory_(memory),
       connections_(connections),
       batch_delay_(batch_delay),
       deferred_calls_(context.options.limits.max_deferred_calls, context.statistics.deferred_calls),
@@ -53,8 +51,7 @@ bool AdmissionController::refuse_for_overload(ServerConnection& connection, cons
 
 RefusalReason AdmissionController::check_link(const ServerConnection& connection,
                                               const RegisteredMethod& method, std::size_t request_bytes,
-                                              Duration time_remaining) const {
-  const std::size_t response_bytes = method.response_estimate->get_bytes();
+                                              std::size_t response_bytes, Duration time_remaining) const {
   const auto admit_message = [&](TransferBacklog& backlog, std::size_t message_bytes,
                                  std::size_t pending_bytes, bool is_shed_by_client) {
     if (message_bytes < kMinTrackedTransferBytes) return true;
@@ -73,27 +70,6 @@ RefusalReason AdmissionController::check_link(const ServerConnection& connection
                                method.deferred_call_count * response_bytes, is_foreseen)
              ? RefusalReason::kNone
              : RefusalReason::kTransferBacklog;
-}
-
-RefusalReason AdmissionController::check_push(ServerConnection& connection, MethodId method,
-                                              std::size_t message_bytes) {
-  const std::size_t byte_count = SideTable::kCallReserveBytes + message_bytes;
-  const std::size_t held_bytes = connection.side_table.get_charged_bytes();
-  if (memory_.can_use_reserve(method, byte_count, held_bytes)) return RefusalReason::kNone;
-  if (memory_.has_room_for_message(byte_count, held_bytes)) return RefusalReason::kNone;
-  shared_state_.pushes.limit_connection(connection.id, now_);
-  return RefusalReason::kMemoryLimit;
-}
-
-// Responses without a reservation count only when memory is scarce, because they rarely exist all at once.
-bool AdmissionController::has_response_memory(const ServerConnection& connection,
-                                              const RegisteredMethod& method) const {
-  const std::size_t response_bytes = method.estimate_response_bytes();
-  const std::size_t expected_bytes =
-      memory_.is_half_full() ? method.deferred_call_count * (response_bytes - method.reserved_response_bytes)
-                             : 0;
-  return memory_.has_room_for_response(response_bytes + expected_bytes,
-                                       connection.side_table.get_charged_bytes());
 }
 
 void AdmissionController::track_transfer(ServerConnection& connection, SideEntry& entry,

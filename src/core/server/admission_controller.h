@@ -15,7 +15,7 @@ class AdmissionController {
   using BatchHandler = BatchScheduler::BatchHandler;
 
   /// `group` is null for a server with one endpoint, and otherwise outlives the controller.
-  AdmissionController(CoreContext& context, const ServerMemory& memory, const ConnectionTable& connections,
+  AdmissionController(CoreContext& context, const ConnectionTable& connections,
                       const BatchDelayController& batch_delay, ServerGroup* group);
 
   // The order of batches.
@@ -88,9 +88,9 @@ class AdmissionController {
   bool is_call_late(const RegisteredMethod& method, Duration time_remaining) const {
     return QueueDelayLimiter::is_call_late({now_ - arrival_time_, time_remaining, method.inline_time});
   }
-  /// Each of these returns why a new call is refused, or kNone.
+  /// These two return why a new call is refused, or kNone. Its client expects `response_bytes`.
   RefusalReason check_call(ServerConnection& connection, RegisteredMethod& method, std::size_t request_bytes,
-                           Duration time_remaining) {
+                           std::size_t response_bytes, Duration time_remaining) {
     connection.time_remaining_code = CallParameters::encode_budget(time_remaining);
     scheduler_.record_call(time_remaining, now_);
     const auto verdict = socket_limiter_.check_call(
@@ -98,7 +98,7 @@ class AdmissionController {
     if (verdict != QueueDelayLimiter::Verdict::kRun) [[unlikely]] {
       // Long transfers have a limiter of their own, but that of responses does not see their handlers.
       if (verdict == QueueDelayLimiter::Verdict::kOverloaded && request_bytes <= kMaxShortTransferBytes &&
-          !is_limited_by_response(method) && refuse_for_overload(connection, method))
+          !is_limited_by_response(method, response_bytes) && refuse_for_overload(connection, method))
         return RefusalReason::kOverloaded;
       if (is_call_late(method, time_remaining)) return RefusalReason::kDeadlineExpired;
     }
@@ -108,14 +108,12 @@ class AdmissionController {
   }
   /// For a call whose request or expected response is large.
   RefusalReason check_link(const ServerConnection& connection, const RegisteredMethod& method,
-                           std::size_t request_bytes, Duration time_remaining) const;
-  /// The memory had no room for a response of `connection`.
-  void limit_responses(const ServerConnection& connection) {
-    shared_state_.pulls.limit_connection(connection.id, now_);
+                           std::size_t request_bytes, std::size_t response_bytes,
+                           Duration time_remaining) const;
+  /// The memory had no room for a request or a response of `connection`, which then counts as late.
+  void record_memory_refusal(const ServerConnection& connection, bool is_request) {
+    (is_request ? shared_state_.pushes : shared_state_.pulls).limit_connection(connection.id, now_);
   }
-  /// True if a new call of `method` is expected to find memory for its large response.
-  bool has_response_memory(const ServerConnection& connection, const RegisteredMethod& method) const;
-  RefusalReason check_push(ServerConnection& connection, MethodId method, std::size_t message_bytes);
 
   // Transfers.
 
@@ -138,9 +136,8 @@ class AdmissionController {
   bool offer_batch(const ReceivedBatch& batch, TimePoint now);
   /// Charges the current batch to the time share of `connection`.
   void charge_batch(ServerConnection& connection, TimePoint start_time);
-  /// True if the responses of `method` are long, and their batches cost more than its handler.
-  bool is_limited_by_response(const RegisteredMethod& method) const {
-    const std::size_t response_bytes = method.response_estimate->get_bytes();
+  /// True if a response of `response_bytes` is long, and its batches cost more than the handler of `method`.
+  bool is_limited_by_response(const RegisteredMethod& method, std::size_t response_bytes) const {
     const auto batch_count = static_cast<Duration::rep>(response_bytes / kMaxShortTransferBytes + 1);
     return response_bytes > kMaxShortTransferBytes &&
            method.inline_time < batch_count * batch_cost_.get_cost();
@@ -160,7 +157,6 @@ class AdmissionController {
   bool has_transfer_range_ = false;
   QueueDelayLimiter socket_limiter_;
   const Clock& clock_;
-  const ServerMemory& memory_;
   const ConnectionTable& connections_;
   const BatchDelayController& batch_delay_;
   Quota deferred_calls_;

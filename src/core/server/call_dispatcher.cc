@@ -6,6 +6,14 @@
 #include "wire/frame_decoder.h"
 
 namespace crpc::detail {
+namespace {
+
+/// Returns what the call of `frame` holds until its handler starts.
+std::size_t count_charged_bytes(const PushFrame& frame) {
+  return SideTable::kCallReserveBytes - sizeof(SideEntry) + frame.request_bytes + frame.metadata_bytes;
+}
+
+}  // namespace
 
 inline TimePoint CallDispatcher::begin_run(RegisteredMethod& target) {
   call_.set_target(target);
@@ -51,9 +59,6 @@ inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Statu
   --target.deferred_call_count;
   if (status == Status::kOk)
     target.record_deferred_success({call.connection_id, call.lifetime.arrival_time, call.deadline}, now);
-  const Reply* reply = call.get_reply();
-  if (call.sample_time != TimePoint{} && reply != nullptr && reply->execution == Execution::kExecuted)
-    target.decay_response_estimate(call.sample_time);
   ServerMethodStatistics& statistics = *target.statistics;
   statistics.count_calls(status);
   if (call.sample_time != TimePoint{})
@@ -83,9 +88,17 @@ inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {
          call_.has_deferred(method) && !is_control_method(method);
 }
 
+inline bool CallDispatcher::has_memory(MethodId method, const RegisteredMethod& target,
+                                       std::size_t request_bytes) const {
+  return memory_.has_room({.client_id = get_connection().client_id,
+                           .method = method,
+                           .byte_count = request_bytes + target.reserved_response_bytes,
+                           .is_new_call = true});
+}
+
 inline RefusalReason CallDispatcher::check_admission(MethodId method, RegisteredMethod* target,
                                                      const CallParameters& parameters,
-                                                     std::size_t request_bytes) {
+                                                     std::size_t request_bytes, const PushFrame* push) {
   if (request_bytes > get_connection().channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
   if (connections_.is_draining() && !is_inspection_method(method) && !is_control_method(method))
     return RefusalReason::kDraining;
@@ -93,29 +106,24 @@ inline RefusalReason CallDispatcher::check_admission(MethodId method, Registered
   if (target == nullptr) return RefusalReason::kUnknownMethod;
   if (is_at_deferral_limit(method)) return RefusalReason::kDeferredCallLimit;
   if (count_affordable_calls(method) == 0) return RefusalReason::kMemoryLimit;
-  const bool is_sheddable = !is_control_method(method);
-  const RefusalReason reason = is_sheddable ? admission_.check_call(get_connection(), *target, request_bytes,
-                                                                    parameters.get_remaining_time())
-                                            : RefusalReason::kNone;
-  const std::size_t response_bytes = target->estimate_response_bytes();
-  if (reason != RefusalReason::kNone || (response_bytes == 0 && request_bytes <= kMaxSmallMessageBytes))
-    return reason;
-  if (response_bytes > 0 &&
-      !memory_.can_use_reserve(method, response_bytes, get_connection().side_table.get_charged_bytes()) &&
-      !admission_.has_response_memory(get_connection(), *target)) {
-    admission_.limit_responses(get_connection());
-    return RefusalReason::kResponseMemoryLimit;
+  if (!has_memory(method, *target, push != nullptr ? count_charged_bytes(*push) : 0)) {
+    const bool is_request = request_bytes > get_connection().channel.get_small_message_limit();
+    admission_.record_memory_refusal(get_connection(), is_request);
+    return is_request ? RefusalReason::kMemoryLimit : RefusalReason::kResponseMemoryLimit;
   }
-  return is_sheddable ? admission_.check_link(get_connection(), *target, request_bytes,
-                                              parameters.get_remaining_time())
-                      : RefusalReason::kNone;
+  if (is_control_method(method)) return RefusalReason::kNone;
+  const Duration time_remaining = parameters.get_remaining_time();
+  const std::size_t response_bytes = push != nullptr ? push->get_expected_response_bytes() : 0;
+  const RefusalReason reason =
+      admission_.check_call(get_connection(), *target, request_bytes, response_bytes, time_remaining);
+  if (reason != RefusalReason::kNone || push == nullptr) return reason;
+  return admission_.check_link(get_connection(), *target, request_bytes, response_bytes, time_remaining);
 }
 
 [[gnu::always_inline]] inline bool CallDispatcher::admit_after_deferral(RegisteredMethod& target,
                                                                         const CallParameters& parameters) {
   return call_.continue_after_deferral() && !is_at_deferral_limit(get_method(parameters)) &&
-         (target.estimate_response_bytes() == 0 ||
-          admission_.has_response_memory(get_connection(), target)) &&
+         has_memory(get_method(parameters), target) &&
          target.admit_deferred_call(get_connection().id, parameters.get_remaining_time(),
                                     admission_.get_time());
 }
@@ -203,9 +211,7 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   replies_.end_run();
   const MethodId method = get_method(frame.parameters);
   RefusalReason reason =
-      check_admission(method, methods_.find_entry(method), frame.parameters, frame.request_bytes);
-  const std::size_t message_bytes = std::size_t{frame.request_bytes} + frame.metadata_bytes;
-  if (reason == RefusalReason::kNone) reason = admission_.check_push(get_connection(), method, message_bytes);
+      check_admission(method, methods_.find_entry(method), frame.parameters, frame.request_bytes, &frame);
   std::unique_ptr<Reassembly> request;
   try {
     if (reason == RefusalReason::kNone)
@@ -220,7 +226,9 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   }
   state = SequenceState::kAdmitted;
   SideEntry& entry = get_connection().side_table.create_entry(frame.sequence, memory_);
-  get_connection().side_table.start_request(entry, std::move(request), memory_);
+  get_connection().side_table.clear_entry(entry, memory_,
+                                          {get_connection().client_id, method, count_charged_bytes(frame)});
+  entry.request = std::move(request);
   const TimePoint arrival_time = admission_.get_arrival_time();
   admission_.track_transfer(get_connection(), entry,
                             {arrival_time, arrival_time + frame.parameters.get_remaining_time()},
@@ -279,8 +287,7 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   const Message message = entry.request->get_message();
   get_connection().side_table.clear_entry(entry, memory_);
   // Other messages may have filled the memory while the request arrived.
-  if (const std::size_t response_bytes = target->estimate_response_bytes();
-      response_bytes > 0 && !memory_.has_room_for_response(response_bytes)) {
+  if (!memory_.has_room({get_connection().client_id, method, target->reserved_response_bytes})) {
     count_refusal(method, RefusalReason::kResponseMemoryLimit);
     return refuse_transfer(entry, RefusalReason::kResponseMemoryLimit);
   }
@@ -368,7 +375,7 @@ void CallDispatcher::send_deferred_replies(TimePoint now) {
   mailbox_->take_calls(answered_calls_);
   for (DeferredCall* call : answered_calls_) {
     memory_.refund_bytes(call->get_overhead_bytes());
-    memory_.refund_message(call->memory.request_bytes);
+    memory_.refund_message(call->memory.request);
     const Reply* reply = call->get_reply();
     Status status = reply != nullptr ? reply->status : Status::kHandlerAborted;
     if (status == Status::kPermissionDenied) [[unlikely]]
@@ -377,12 +384,12 @@ void CallDispatcher::send_deferred_replies(TimePoint now) {
     if (ServerConnection* connection = connections_.find_connection(call->connection_id)) {
       CRPC_ASSERT(call->entry->running_call == call);
       if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
-      status = outcomes_.record_reply(call->sequence, call->entry,
+      status = outcomes_.record_reply(call->method, call->sequence, call->entry,
                                       reply != nullptr ? *reply : make_missing_reply(call->exception_message),
                                       call->start_time, call->lifetime);
     }
     // After record_reply, so that a worker always counts the response.
-    if (call->get_pending_bytes() > 0) call->memory.account->large_bytes -= call->get_pending_bytes();
+    call->memory.account->remove_charge(call->get_pending_charge());
     count_deferred_reply(*call, status, now);
     admission_.get_deferred_calls().refund_amount(1);
     call->destroy_call(context_.pool);

@@ -68,9 +68,12 @@ class CallDispatcher {
   std::span<SequenceState> cover_sequence(std::uint64_t sequence);
   /// False for a method that has always answered inline.
   bool is_at_deferral_limit(MethodId method) const;
-  /// Returns why a new call is refused, or kNone. `target` is the entry of `method`, or null.
+  /// Returns why a new call is refused, or kNone. `target` is the entry of `method`, or null. `push` is null
+  /// for a request in a run.
   RefusalReason check_admission(MethodId method, RegisteredMethod* target, const CallParameters& parameters,
-                                std::size_t request_bytes);
+                                std::size_t request_bytes, const PushFrame* push = nullptr);
+  /// True if a new call finds memory for `request_bytes` and its response.
+  bool has_memory(MethodId method, const RegisteredMethod& target, std::size_t request_bytes = 0) const;
   /// Returns how many more calls of `method` fit the server's memory, whatever their handlers do.
   std::size_t count_affordable_calls(MethodId method) const;
   /// Runs the next request, which is admitted, and the unseen ones with equal parameters that follow it, at
@@ -115,7 +118,7 @@ class CallDispatcher {
   /// The end of the states that execute_requests may use.
   SequenceState* admitted_end_ = nullptr;
 
-  MethodSet methods_{context_.thread, mailbox_->get_account().get_estimates()};
+  MethodSet methods_{context_.thread};
   MethodDecoder method_decoder_;
   HeldCallQueue held_calls_;
 };

@@ -115,8 +115,7 @@ void DeferredCall::send_reply(const Reply& reply) {
   reply_.error_code = reply.error_code;
   reply_.is_retry_exhausted = reply.is_retry_exhausted;
   if (!reply_storage_.empty()) reply_.storage = &reply_storage_;
-  if (get_pending_bytes() > 0) memory.account->large_bytes += get_pending_bytes();
-  if (reply.status == Status::kOk) memory.estimate->record_response(reply.payload.size());
+  memory.account->add_charge(get_pending_charge());
   mailbox_->push_call(*this);
 }
 

@@ -95,17 +95,21 @@ class DeferredCall final : public CallContext {
   void mark_cancelled() { is_cancelled_.store(true, std::memory_order_relaxed); }
   /// A reply of up to this size, or of the request's size, needs no allocation.
   static constexpr std::size_t kMinTrailingBytes = 512;
-  /// Returns what the call is charged beside `memory.request_bytes`. The two cover any small answer that
+  /// Returns what the call is charged beside `memory.request`. The two cover any small answer that
   /// replaces it.
   std::size_t get_overhead_bytes() const {
     constexpr std::size_t kMaxAnswerBytes = sizeof(AnswerEntry) + kMaxSmallMessageBytes;
     return std::max(sizeof(*this) + trailing_bytes_ + metadata_storage_.size(),
-                    kMaxAnswerBytes - std::min(kMaxAnswerBytes, memory.request_bytes));
+                    kMaxAnswerBytes - std::min<std::size_t>(kMaxAnswerBytes, memory.request.byte_count));
   }
   /// Returns null if the call was dropped. Valid once the call has left the mailbox.
   const Reply* get_reply() const { return is_dropped_ ? nullptr : &reply_; }
-  /// What send_reply has added to MemoryAccount::large_bytes, so that workers count the response at once.
-  std::size_t get_pending_bytes() const { return memory.count_unreserved_bytes(reply_storage_.size()); }
+  /// Returns what send_reply has charged, so that workers count a large response at once.
+  MemoryCharge get_pending_charge() const {
+    const std::size_t size = reply_storage_.size();
+    const bool is_unreserved = size > std::max(memory.reserved_bytes, kMaxSmallMessageBytes);
+    return {memory.request.client_id, method, is_unreserved ? size - memory.reserved_bytes : 0, true};
+  }
 
   CallMemory memory;
   // Used by the endpoint's thread only.

@@ -15,9 +15,9 @@ void InlineCall::send_reply(const Reply& reply) {
     progress_ = Progress::kAnswered;
     if (reply.status == Status::kPermissionDenied)
       context_.security.report_call(SecurityEventKind::kCallDenied, *this, method, reply.payload);
-    const Status status = outcomes_.record_reply(sequence_, entry_, reply, start_time_, get_lifetime());
+    const Status status =
+        outcomes_.record_reply(method, sequence_, entry_, reply, start_time_, get_lifetime());
     target_->statistics->count_calls(status);
-    if (reply.status == Status::kOk) target_->response_estimate->record_response(reply.payload.size());
   }
 }
 
@@ -32,13 +32,14 @@ CallContext* InlineCall::defer_call() {
   call.entry = entry_;
   call.start_time = start_time_;
   call.lifetime = get_lifetime();
-  call.memory = {&mailbox_->get_account(), target_->response_estimate, target_->reserved_response_bytes,
-                 call.request_storage != nullptr ? call.request.size() : 0};
+  call.memory = {&mailbox_->get_account(),
+                 {connection.client_id, method, call.request_storage != nullptr ? call.request.size() : 0},
+                 target_->reserved_response_bytes};
   mailbox_->set_latest_memory(call.memory);
   connection.side_table.store_running_call(*entry_, call, memory_);
   // The call can outlive its connection, so the side table does not account for it.
   memory_.charge_bytes(call.get_overhead_bytes());
-  memory_.charge_message(call.memory.request_bytes);
+  memory_.charge_message(call.memory.request);
   count_deferral();
   progress_ = Progress::kDeferred;
   replies_.write_deferral(*entry_, is_new_call);
@@ -53,7 +54,6 @@ void InlineCall::record_sample(RegisteredMethod& target, TimePoint sample_time) 
     entry_->running_call->sample_time = sample_time;
   } else {
     target.statistics->handler_time.record_duration(duration);
-    target.decay_response_estimate(sample_time);
   }
 }
 

@@ -8,9 +8,8 @@ namespace crpc::detail {
 /// Joins what one socket has measured of each method with the handler and the metrics of the running thread.
 class MethodSet {
  public:
-  /// `thread` refers to the running thread. `estimates` outlives the set.
-  MethodSet(ThreadContext* const& thread, ResponseEstimateTable& estimates)
-      : thread_(thread), estimates_(estimates) {}
+  /// `thread` refers to the running thread.
+  explicit MethodSet(ThreadContext* const& thread) : thread_(thread) {}
 
   /// Returns null unless the running thread has a handler for `method`.
   RegisteredMethod* find_entry(MethodId method) {
@@ -35,14 +34,9 @@ class MethodSet {
   }
 
  private:
-  [[gnu::noinline]] RegisteredMethod& add_entry(MethodId method) {
-    RegisteredMethod& entry = methods_.add_entry(method, {});
-    entry.response_estimate = &estimates_.find_or_add_estimate(method);
-    return entry;
-  }
+  [[gnu::noinline]] RegisteredMethod& add_entry(MethodId method) { return methods_.add_entry(method, {}); }
 
   ThreadContext* const& thread_;
-  ResponseEstimateTable& estimates_;
   MethodTable<RegisteredMethod> methods_;
 };
 

@@ -10,14 +10,14 @@ Reply make_missing_reply(std::string_view exception_message) {
   return make_abort_reply(exception_message.empty() ? kDroppedCallMessage : exception_message);
 }
 
-Status OutcomeRecorder::record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
-                                     TimePoint start_time, const CallLifetime& lifetime) {
+Status OutcomeRecorder::record_reply(MethodId method, std::uint64_t sequence, SideEntry* entry,
+                                     const Reply& reply, TimePoint start_time, const CallLifetime& lifetime) {
   if (entry != nullptr && start_time != TimePoint{})
     entry->handler_ticks = encode_ticks<4>(std::max(kTick, context_.clock->get_time() - start_time));
   if (reply.status != Status::kOk) {
     record_failure(sequence, entry, reply);
   } else if (reply.payload.size() > replies_.get_connection()->channel.get_small_message_limit()) {
-    return record_large_response(sequence, entry, reply, lifetime);
+    return record_large_response(method, sequence, entry, reply, lifetime);
   } else {
     record_answer(sequence, entry, AnswerKind::kResponse, reply.payload);
   }
@@ -56,8 +56,8 @@ void OutcomeRecorder::discard_expired_response(SideEntry& entry) {
   record_failure(entry.sequence, &entry, {Status::kTimeout, Execution::kExecuted, as_bytes(message)});
 }
 
-Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
-                                              const CallLifetime& lifetime) {
+Status OutcomeRecorder::record_large_response(MethodId method, std::uint64_t sequence, SideEntry* entry,
+                                              const Reply& reply, const CallLifetime& lifetime) {
   ServerConnection& connection = *replies_.get_connection();
   const std::size_t response_bytes = reply.payload.size();
   // Not kServerOverloaded, which invites the caller to repeat a call that has run.
@@ -78,7 +78,9 @@ Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry*
   } catch (const std::bad_alloc&) {
     return discard_response("it could not allocate memory for a copy");
   }
-  connection.side_table.store_response(*entry, std::move(response), memory_);
+  CRPC_ASSERT(!entry->is_finished());
+  connection.side_table.clear_entry(*entry, memory_, {connection.client_id, method, response_bytes, true});
+  entry->response = std::move(response);
   admission_.track_transfer(connection, *entry, lifetime);
   replies_.write_side_entry(*entry);
   return Status::kOk;

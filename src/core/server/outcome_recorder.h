@@ -18,15 +18,15 @@ class OutcomeRecorder {
 
   /// The call belongs to the connection whose reply is open. `entry` is null unless the side table has the
   /// call. `start_time` is TimePoint{} unless the call is timed. Returns the status that the client gets.
-  Status record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply, TimePoint start_time,
-                      const CallLifetime& lifetime);
+  Status record_reply(MethodId method, std::uint64_t sequence, SideEntry* entry, const Reply& reply,
+                      TimePoint start_time, const CallLifetime& lifetime);
   /// Replaces the large response of `entry`, whose deadline has passed, by a timeout that says that it ran.
   void discard_expired_response(SideEntry& entry);
 
  private:
   void record_answer(std::uint64_t sequence, SideEntry* entry, AnswerKind kind, ByteView payload);
   void record_failure(std::uint64_t sequence, SideEntry* entry, const Reply& reply);
-  Status record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
+  Status record_large_response(MethodId method, std::uint64_t sequence, SideEntry* entry, const Reply& reply,
                                const CallLifetime& lifetime);
 
   CoreContext& context_;

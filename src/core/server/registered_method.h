@@ -2,7 +2,6 @@
 
 #include "core/admission/backlog_limiter.h"
 #include "core/admission/queue_delay_limiter.h"
-#include "core/server/response_estimate.h"
 #include "crpc/server_call.h"
 #include "crpc/statistics.h"
 #include "wire/entries.h"
@@ -22,14 +21,6 @@ struct RegisteredMethod {
     inline_time = smooth_handler_time(inline_time, sample);
     max_run_calls = static_cast<std::size_t>(kClockInterval / std::max(inline_time, Duration(1))) + 1;
   }
-  /// Follows the answer to a call that was sampled at `sample_time`.
-  void decay_response_estimate(TimePoint sample_time) const {
-    response_estimate->decay_estimate(sample_time, kMinSampleInterval);
-  }
-  /// Returns the memory that the next response may need, or zero if it is expected to be small.
-  std::size_t estimate_response_bytes() const {
-    return std::max(reserved_response_bytes, response_estimate->get_bytes());
-  }
   void record_deferred_success(const BacklogLimiter::Success& success, TimePoint now) {
     deferral_limiter.record_success(success, deferred_call_count, now);
   }
@@ -45,7 +36,6 @@ struct RegisteredMethod {
   Duration inline_time{};
   /// The calls that take about kClockInterval.
   std::size_t max_run_calls = 1;
-  ResponseEstimate* response_estimate = nullptr;
   /// MethodOptions::max_response_bytes if that is large, and otherwise zero.
   std::size_t reserved_response_bytes = 0;
   /// Its deferred calls, which wait in a queue of the application.

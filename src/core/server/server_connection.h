@@ -65,6 +65,8 @@ struct ServerConnection : ListHook<ExpiryTag> {
   SequenceWindow window;
   SideTable side_table;
   std::unique_ptr<HeldCallState> held_calls;
+  /// Hello::client_id.
+  std::uint32_t client_id = 0;
   TimeShare time_share;
   ConnectionTransfers transfers;
   PostponedQueue::Serial postponed_serial = 0;

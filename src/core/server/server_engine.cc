@@ -18,13 +18,6 @@ bool follows_missing_key_offer(const ServerConnection& connection, const ClientH
          (!connection.key_offer || packet_number > connection.key_offer->get_packet_number());
 }
 
-std::shared_ptr<MemoryAccount> share_memory_account(const Limits& limits, ServerGroup* group,
-                                                    std::size_t socket_index) {
-  if (group != nullptr) return group->share_memory_account(socket_index, limits);
-  return std::make_shared<MemoryAccount>(limits.max_server_memory_bytes,
-                                         std::make_shared<ResponseEstimateTable>(limits.max_message_bytes));
-}
-
 }  // namespace
 
 ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGroup>& group,
@@ -34,13 +27,14 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
       socket_index_(socket_index),
       mailbox_(std::make_shared<ReplyMailbox>(
           context.clock, wake_endpoint,
-          share_memory_account(context.options.limits, group.get(), socket_index))),
+          group ? group->share_memory_account(socket_index, context.options.limits)
+                : std::make_shared<MemoryAccount>(context.options.limits))),
       memory_(context.pool, context.statistics.server_memory_bytes, mailbox_->get_account(),
               group ? group->count_home_sockets() : 1),
       connections_(context, memory_, group, socket_index),
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, memory_, connections_, batch_delay_),
-      admission_(context, memory_, connections_, batch_delay_, group.get()),
+      admission_(context, connections_, batch_delay_, group.get()),
       dispatcher_(context, memory_, connections_, replies_, admission_, mailbox_, wake_endpoint) {
   if (!group) return;
   context.server_link = LinkMeterPort({group, &group->get_link_meter()});
@@ -330,7 +324,7 @@ void ServerEngine::list_connections(std::vector<ConnectionInfo>& output) {
     Bottleneck bottleneck = Bottleneck::kApplication;
     if (connections_.is_retiring(connection)) {
       bottleneck = Bottleneck::kDraining;
-    } else if (!memory_.has_room_for_message(1)) {
+    } else if (!memory_.has_room({connection.client_id, 0, 1})) {
       bottleneck = Bottleneck::kServerMemory;
     } else if (running_call_count > 0) {
       bottleneck = Bottleneck::kHandler;

@@ -60,11 +60,8 @@ class ServerGroup {
   /// Returns the account of the socket's home thread, which the first call creates. Only for the construction
   /// of the sockets.
   std::shared_ptr<MemoryAccount> share_memory_account(std::size_t socket_index, const Limits& limits) {
-    if (!response_estimates_)
-      response_estimates_ = std::make_shared<ResponseEstimateTable>(limits.max_message_bytes);
     std::shared_ptr<MemoryAccount>& account = get_quota_totals(socket_index).memory;
-    if (!account)
-      account = std::make_shared<MemoryAccount>(limits.max_server_memory_bytes, response_estimates_);
+    if (!account) account = std::make_shared<MemoryAccount>(limits);
     return account;
   }
 
@@ -88,7 +85,6 @@ class ServerGroup {
   std::vector<SocketInbox> inboxes_;
   std::vector<QuotaTotals> quota_totals_;
   DeferringMethods deferring_methods_;
-  std::shared_ptr<ResponseEstimateTable> response_estimates_;
   alignas(64) SharedAdmissionState admission_state_;
   LinkMeter link_meter_;
   alignas(64) std::mutex batch_delay_mutex_;

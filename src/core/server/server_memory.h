@@ -3,11 +3,10 @@
 #include <algorithm>
 
 #include "core/admission/quota.h"
-#include "core/server/call_holder.h"
 #include "core/server/memory_account.h"
-#include "crpc/builtin_methods.h"
 #include "util/assert.h"
 #include "util/block_pool.h"
+#include "wire/entries.h"
 
 namespace crpc::detail {
 
@@ -31,51 +30,32 @@ class ServerMemory {
                : account_.small_bytes.store(small_bytes_.get_used_amount(), std::memory_order_relaxed);
   }
 
-  /// True for the methods that may use the last part of the limit. An operator needs them to find what holds
-  /// the rest, and a replicated service to stay alive.
-  static bool is_privileged(MethodId method) {
-    return is_inspection_method(method) || is_control_method(method);
-  }
-
   /// Returns how much small calls of `method` may allocate: `byte_count` or more, if that is free. Responses
   /// beyond the limit do not take their reserve.
   std::size_t lease_free_bytes(std::size_t byte_count, MethodId method) const {
     const std::size_t large_bytes =
-        std::min(get_large_bytes(), account_.get_limit_bytes() - account_.get_reserve_bytes());
-    return small_bytes_.lease_free_amount(byte_count,
-                                          large_bytes + (is_privileged(method) ? 0 : privileged_bytes_));
+        std::min(account_.get_large_bytes(), account_.get_limit_bytes() - account_.get_reserve_bytes());
+    return small_bytes_.lease_free_amount(
+        byte_count, large_bytes + (is_privileged_method(method) ? 0 : privileged_bytes_));
   }
   /// What calls hold, in the sockets that share the limit too.
-  std::size_t get_used_bytes() const { return small_bytes_.get_total_amount() + get_large_bytes(); }
-  bool is_half_full() const { return get_used_bytes() >= account_.get_limit_bytes() / 2; }
-
-  // A connection must leave as much free as it holds, which is `held_bytes`, so it gets about half of the
-  // limit.
-  bool has_room_for_message(std::size_t byte_count, std::size_t held_bytes = 0) const {
-    return account_.admits_message(get_used_bytes(), byte_count + held_bytes);
-  }
-  bool has_room_for_response(std::size_t byte_count, std::size_t held_bytes = 0) const {
-    return account_.admits_response(get_used_bytes(), byte_count + held_bytes);
-  }
-  /// True if a large message of `method` may use the reserve of small calls. A connection that holds much may
-  /// not.
-  bool can_use_reserve(MethodId method, std::size_t byte_count, std::size_t held_bytes) const {
-    return is_privileged(method) && held_bytes <= privileged_bytes_ / 8 &&
-           get_used_bytes() + byte_count <= account_.get_limit_bytes();
+  std::size_t get_used_bytes() const { return small_bytes_.get_total_amount() + account_.get_large_bytes(); }
+  bool has_room(const MemoryAccount::Demand& demand) const {
+    return account_.has_room(demand, small_bytes_.get_total_amount());
   }
 
   void charge_bytes(std::size_t byte_count) { small_bytes_.charge_amount(byte_count); }
   void refund_bytes(std::size_t byte_count) { small_bytes_.refund_amount(byte_count); }
   /// These two are for a message of any size.
-  void charge_message(std::size_t byte_count) {
-    if (byte_count <= kMaxSmallMessageBytes) return charge_bytes(byte_count);
-    gauge_ += byte_count;
-    account_.large_bytes += byte_count;
+  void charge_message(const MemoryCharge& charge) {
+    if (charge.byte_count <= kMaxSmallMessageBytes) return charge_bytes(charge.byte_count);
+    gauge_ += charge.byte_count;
+    account_.add_charge(charge);
   }
-  void refund_message(std::size_t byte_count) {
-    if (byte_count <= kMaxSmallMessageBytes) return refund_bytes(byte_count);
-    gauge_ -= byte_count;
-    account_.large_bytes -= byte_count;
+  void refund_message(const MemoryCharge& charge) {
+    if (charge.byte_count <= kMaxSmallMessageBytes) return refund_bytes(charge.byte_count);
+    gauge_ -= charge.byte_count;
+    account_.remove_charge(charge);
   }
 
   std::byte* allocate_block(std::size_t byte_count) {
@@ -97,8 +77,6 @@ class ServerMemory {
  private:
   /// Holds a table of kMaxListedConnections rows.
   static constexpr std::size_t kMaxPrivilegedBytes = std::size_t{1} << 20;
-
-  std::size_t get_large_bytes() const { return account_.large_bytes.load(std::memory_order_relaxed); }
 
   BlockPool& pool_;
   Counter& gauge_;

@@ -4,12 +4,6 @@
 
 namespace crpc::detail {
 
-void SideTable::charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory) {
-  entry.charged_bytes = static_cast<std::uint32_t>(byte_count);
-  charged_kib_ += entry.charged_bytes >> 10;
-  memory.charge_message(byte_count);
-}
-
 SideTable::EntrySet::iterator SideTable::find_first_from(std::uint64_t sequence) {
   // Calls tend to be released in order, which then needs no rotation.
   if (entries_.empty() || entries_.begin()->sequence >= sequence) return entries_.begin();
@@ -58,9 +52,10 @@ void SideTable::free_memory(ServerMemory& memory) {
   entries_.clear_and_dispose([&](SideEntry* entry) { destroy_entry(entry, memory); });
 }
 
-void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
-  charged_kib_ -= entry.charged_bytes >> 10;
-  memory.refund_message(std::exchange(entry.charged_bytes, 0));
+void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory, const MemoryCharge& charge) {
+  // In this order, a worker never sees the memory as free in between.
+  memory.charge_message(charge);
+  memory.refund_message(std::exchange(entry.charge, charge));
   if (AnswerEntry* answer = std::exchange(entry.answer, nullptr))
     memory.free_block(answer, answer->get_entry_bytes());
   entry.request.reset();
@@ -69,17 +64,10 @@ void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
   entry.response = {};
 }
 
-void SideTable::start_request(SideEntry& entry, std::unique_ptr<Reassembly> request, ServerMemory& memory) {
-  clear_entry(entry, memory);
-  entry.request = std::move(request);
-  charge_entry(entry, entry.request->get_message().size() + kCallReserveBytes - sizeof(SideEntry), memory);
-}
-
 void SideTable::store_running_call(SideEntry& entry, DeferredCall& call, ServerMemory& memory) {
-  clear_entry(entry, memory);
+  clear_entry(entry, memory, {call.memory.request.client_id, call.method, call.memory.reserved_bytes});
   entry.running_call = &call;
   ++running_call_count_;
-  charge_entry(entry, call.memory.reserved_bytes, memory);
 }
 
 void SideTable::store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory) {
@@ -88,13 +76,6 @@ void SideTable::store_answer(SideEntry& entry, AnswerKind kind, ByteView payload
   std::byte* block = memory.allocate_block(sizeof(AnswerEntry) + payload.size());
   AnswerEntry::encode_entry(block, kind, payload);
   entry.answer = reinterpret_cast<AnswerEntry*>(block);
-}
-
-void SideTable::store_response(SideEntry& entry, Buffer response, ServerMemory& memory) {
-  CRPC_ASSERT(!entry.is_finished() && !response.empty());
-  clear_entry(entry, memory);
-  charge_entry(entry, response.size(), memory);
-  entry.response = std::move(response);
 }
 
 }  // namespace crpc::detail

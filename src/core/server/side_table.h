@@ -30,7 +30,7 @@ struct SideEntry : boost::intrusive::bs_set_base_hook<>, ListHook<SideEntry> {
   /// The server packet that last carried the outcome.
   std::uint64_t packet_number = 0;
   /// What `request`, `response` or the reserved response of `running_call` is charged.
-  std::uint32_t charged_bytes = 0;
+  MemoryCharge charge;
   std::uint32_t allowance_bytes = 0;
   /// Both are zero unless the client asked for timing.
   std::uint32_t queued_ticks = 0;
@@ -50,8 +50,6 @@ class SideTable {
   bool empty() const { return entries_.empty(); }
   /// Includes the held calls, which have no entry.
   std::size_t count_running_calls() const { return running_call_count_; }
-  /// Returns the sum of SideEntry::charged_bytes, each rounded down to KiB.
-  std::size_t get_charged_bytes() const { return std::size_t{charged_kib_} << 10; }
   SideEntry* find_entry(std::uint64_t sequence) {
     const auto position = find_first_from(sequence);
     return position != entries_.end() && position->sequence == sequence ? &*position : nullptr;
@@ -65,12 +63,10 @@ class SideTable {
   /// Frees every entry and cancels the running calls. Call it before destruction.
   void free_memory(ServerMemory& memory);
 
-  // Each of these replaces what `entry` holds.
-  void clear_entry(SideEntry& entry, ServerMemory& memory);
-  void start_request(SideEntry& entry, std::unique_ptr<Reassembly> request, ServerMemory& memory);
+  // Each of these replaces what `entry` holds, and its charge.
+  void clear_entry(SideEntry& entry, ServerMemory& memory, const MemoryCharge& charge = {});
   void store_running_call(SideEntry& entry, DeferredCall& call, ServerMemory& memory);
   void store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory);
-  void store_response(SideEntry& entry, Buffer response, ServerMemory& memory);
 
   void add_held_call() { ++running_call_count_; }
   void remove_held_call() { --running_call_count_; }
@@ -95,13 +91,11 @@ class SideTable {
                ? nullptr
                : static_cast<SideEntry*>(EntrySet::node_traits::get_right(entries_.end().pointed_node()));
   }
-  void charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory);
   void destroy_entry(SideEntry* entry, ServerMemory& memory);
   /// Returns the first entry that holds `sequence` or a later one.
   EntrySet::iterator find_first_from(std::uint64_t sequence);
 
   EntrySet entries_;
-  std::uint32_t charged_kib_ = 0;
   std::uint32_t running_call_count_ = 0;
 };
 

@@ -188,6 +188,7 @@ void ConnectionAuditor::audit_push(ByteReader& reader, std::uint64_t packet_numb
   const std::uint64_t budget = reader.read_integer(2);
   reader.read_bytes(6);  // request_bytes, metadata_bytes
   const std::uint64_t allowance_bytes = reader.read_integer(3);
+  reader.read_bytes(2);  // expected_response_kib
   const std::uint64_t offset = reader.read_integer(4);
   const std::string_view payload = reader.read_payload();
   if (call == nullptr) return;

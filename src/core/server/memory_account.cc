@@ -1,0 +1,36 @@
+#include "core/server/memory_account.h"
+
+namespace crpc::detail {
+
+bool MemoryAccount::apply_rule(const Demand& demand, std::size_t used_small_bytes) const {
+  const std::size_t max_bytes =
+      limit_bytes_ - (is_privileged_method(demand.method) ? 0 : get_reserve_bytes()) + demand.replaced_bytes;
+  // This suffices even if the client holds all large messages, so it needs no lock.
+  if (used_small_bytes + 2 * get_large_bytes() + demand.byte_count <= max_bytes) return true;
+  const std::scoped_lock lock(mutex_);
+  if (demand.byte_count == 0 && !response_bytes_by_method_.contains(demand.method)) return true;
+  const auto client = bytes_by_client_.find(demand.client_id);
+  const std::size_t held_bytes = client != bytes_by_client_.end() ? client->second : 0;
+  // An excess counts only against its own client. Two clients that have one fill the limit without it.
+  const std::size_t used_bytes =
+      used_small_bytes + get_large_bytes() - (excess_bytes_ - count_excess_bytes(held_bytes));
+  // A client must leave as much free as it holds, so it gets about half of the limit.
+  return used_bytes + demand.byte_count + (demand.is_new_call ? held_bytes : 0) <= max_bytes;
+}
+
+void MemoryAccount::apply_change(const MemoryCharge& charge, std::size_t change) {
+  if (change == 0) return;
+  const auto update_count = [change](ByteCounts& counts, std::uint64_t key) {
+    const auto entry = counts.try_emplace(key).first;
+    const std::size_t byte_count = entry->second += change;
+    if (byte_count == 0) counts.erase(entry);
+    return byte_count;
+  };
+  const std::scoped_lock lock(mutex_);
+  large_bytes_.store(get_large_bytes() + change, std::memory_order_relaxed);
+  const std::size_t held_bytes = update_count(bytes_by_client_, charge.client_id);
+  excess_bytes_ += count_excess_bytes(held_bytes) - count_excess_bytes(held_bytes - change);
+  if (charge.is_response) update_count(response_bytes_by_method_, charge.method);
+}
+
+}  // namespace crpc::detail
