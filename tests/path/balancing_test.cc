@@ -85,6 +85,11 @@ TEST_F(BalancingTest, EqualServersGetEqualShares) {
   EXPECT_THAT(arrival_counts, ::testing::Each(match_count(1000, 15)));
 }
 
+TEST_F(BalancingTest, FirstCallsAreBalancedToo) {
+  for (int count = 0; count < 30; ++count) ASSERT_THAT(run_call(kCustom, "a"), HasResponse("a"));
+  EXPECT_THAT(arrival_counts, ::testing::Each(match_count(10, 1)));
+}
+
 TEST_F(BalancingTest, ClientsWithOneCallEachSpread) {
   for (int count = 0; count < 60; ++count) {
     session = add_client().get_endpoint().open_session(ServerName(addresses), kBalancedSession);
@@ -114,6 +119,7 @@ TEST_F(BalancingTest, CrashFailsOnlyTransmittedCallsAndTheServerRejoins) {
   run_load(100);
   servers[0]->crash();
   EXPECT_LE(run_load(3000), 1);
+  EXPECT_THAT(arrival_counts, ElementsAre(0, match_count(1500, 5), match_count(1500, 5)));
   servers[0]->restart();
   register_handler(0);
   EXPECT_EQ(run_load(1000), 0);
@@ -221,12 +227,10 @@ TEST_F(BalancingTest, PinnedSessionIsRefused) {
   EXPECT_THAT([&] { open_session(options); }, match_error("balancing_policy must be ordered"));
 }
 
-class FailingServerTest : public AddressChoiceTest, public ::testing::WithParamInterface<BalancingPolicy> {
+class PolicyTest : public AddressChoiceTest, public ::testing::WithParamInterface<BalancingPolicy> {
  public:
-  void SetUp() override {
-    AddressChoiceTest::SetUp();
-    open_session({.service_name = ServiceName::make_unnamed(), .balancing_policy = GetParam()});
-    run_load(100);
+  static SessionOptions make_options() {
+    return {.service_name = ServiceName::make_unnamed(), .balancing_policy = GetParam()};
   }
 
   int get_normal_count(int call_count) const {
@@ -241,6 +245,15 @@ class FailingServerTest : public AddressChoiceTest, public ::testing::WithParamI
     run_load(1000);
     EXPECT_EQ(run_load(900), 0);
     EXPECT_THAT(arrival_counts[0], match_count(get_normal_count(900), 5));
+  }
+};
+
+class FailingServerTest : public PolicyTest {
+ public:
+  void SetUp() override {
+    PolicyTest::SetUp();
+    open_session(make_options());
+    run_load(100);
   }
 };
 
@@ -325,13 +338,11 @@ TEST_F(AddressChoiceTest, PinnedSessionStaysWithAFailingServer) {
   EXPECT_EQ(arrival_counts[1] + arrival_counts[2], 0);
 }
 
-class UnresolvedNameTest : public FailingServerTest {
+class UnresolvedNameTest : public PolicyTest {
  public:
   void SetUp() override {
-    AddressChoiceTest::SetUp();
-    session = client->get_endpoint().open_session(
-        simulation.resolve_name("bank"),
-        {.service_name = ServiceName::make_unnamed(), .balancing_policy = GetParam()});
+    PolicyTest::SetUp();
+    session = client->get_endpoint().open_session(simulation.resolve_name("bank"), make_options());
   }
 };
 

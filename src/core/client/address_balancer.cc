@@ -59,6 +59,7 @@ void AddressBalancer::update_addresses() {
     }
     session->balancer = shared_from_this();
     members_.push_back({session.get(), address});
+    if (!is_ordered()) connections_.connect_peer(*session->peer, context_.clock->get_recent_time());
   }
   std::ranges::sort(members_, {}, [&](const Member& member) {
     if (member.session == &owner_) return std::size_t{0};
@@ -83,7 +84,7 @@ AddressBalancer::Rank AddressBalancer::get_rank(const Member& member, TimePoint 
 AddressBalancer::Choice AddressBalancer::choose_member(Purpose purpose, TimePoint now) {
   Choice best;
   std::int64_t min_cost = 0;
-  std::size_t index = is_ordered() || members_.empty() ? 0 : start_index_++ % members_.size();
+  std::size_t index = is_ordered() || members_.empty() ? 0 : start_index_ % members_.size();
   for (std::size_t count = 0, candidate_count = 0;
        count < members_.size() && candidate_count < kMaxCandidateCount; ++count) {
     Member& member = members_[index];
@@ -102,6 +103,7 @@ AddressBalancer::Choice AddressBalancer::choose_member(Purpose purpose, TimePoin
     if (choice.rank < best.rank || (best.member != nullptr && choice.rank == best.rank && cost < min_cost)) {
       best = choice;
       min_cost = cost;
+      start_index_ = index;
     }
     if (choice.rank != Rank::kHealthy) continue;
     if (cost == 0) break;

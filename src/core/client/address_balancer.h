@@ -75,7 +75,7 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
   std::optional<std::uint64_t> name_version_;
   /// In the order of the name. An unlisted member stays, at the end, until its calls have finished.
   std::vector<Member> members_;
-  /// Where the next search starts, so that equal members take turns.
+  /// The next search starts behind the latest choice, so that equal members take turns.
   std::size_t start_index_ = 0;
   const ClientSession* last_session_;
 };
