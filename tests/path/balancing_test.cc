@@ -14,7 +14,7 @@ constexpr SessionOptions kBalancedSession{.service_name = ServiceName::make_unna
 /// Three servers whose method kCustom behaves as `behaviors` says.
 class AddressChoiceTest : public SimulationTest {
  public:
-  enum class Behavior : std::uint8_t { kRespond, kRefuse, kDecline, kThrow, kHold };
+  enum class Behavior : std::uint8_t { kRespond, kRefuse, kDecline, kThrow, kHold, kRedirect };
   using Counts = std::array<int, 3>;
 
   void SetUp() override {
@@ -38,6 +38,8 @@ class AddressChoiceTest : public SimulationTest {
           return call.fail("insufficient funds");
         case Behavior::kThrow:
           throw Error("a defect");
+        case Behavior::kRedirect:
+          return call.redirect(addresses[0], "not the primary");
         case Behavior::kHold:
           return deferred_calls.push_back(std::move(call));
       }
@@ -279,6 +281,39 @@ TEST_P(FailingServerTest, LossyServerIsAvoidedUntilTheLossEnds) {
   drop_filter = nullptr;
   run_load(1000);
   expect_server_to_regain_its_rank();
+}
+
+TEST_P(FailingServerTest, OldFailuresDivertNoCall) {
+  behaviors[0] = Behavior::kRefuse;
+  expect_server_to_be_avoided();
+  behaviors[0] = Behavior::kRespond;
+  simulation.run_for(10s);
+  run_load(6, 0ms);
+  EXPECT_EQ(arrival_counts[0], get_normal_count(6));
+}
+
+TEST_F(AddressChoiceTest, FailingPrimaryRanksAboveStandbysThatRedirect) {
+  open_session(kUnnamedSession);
+  behaviors = {Behavior::kRefuse, Behavior::kRedirect, Behavior::kRedirect};
+  run_load(2000);
+  run_load(1000);
+  EXPECT_GE(arrival_counts[0], 990);
+}
+
+TEST_F(AddressChoiceTest, PreferredServerThatAnswersFewProbesGetsNoCallsBack) {
+  open_session(kUnnamedSession);
+  std::minstd_rand random(1);
+  drop_filter = [&](const RecordedDatagram& datagram) {
+    return datagram.source == addresses[0] && random() % 100 < 90;
+  };
+  servers[0]->pause();
+  run_load(1000, 1ms, {.timeout = 5ms});
+  servers[0]->resume();
+  EXPECT_LE(run_load(10'000, 1ms, {.timeout = 5ms}), 100);
+  drop_filter = nullptr;
+  run_load(1000);
+  run_load(100);
+  EXPECT_EQ(arrival_counts[0], 100);
 }
 
 TEST_P(FailingServerTest, SlowCallerMakesFewTrials) {

@@ -16,6 +16,7 @@ bool ConnectionRoute::detect_change() {
   if (is_current()) return false;
   const Route& route = peer_.routes.get_route();
   peer_.health.mark_up();
+  if (route.address != route_.address) peer_.failures.change_server(context_.clock->get_recent_time());
   ++context_.statistics.route_changes;
   context_.options.log(
       LogLevel::kInfo,

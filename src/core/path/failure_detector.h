@@ -15,7 +15,7 @@ class FailureDetector {
   static bool is_server_failure(Status status) {
     return status == Status::kTimeout || status == Status::kServerOverloaded ||
            status == Status::kUnavailable || status == Status::kSessionReset ||
-           status == Status::kHandlerAborted;
+           status == Status::kHandlerAborted || status == Status::kRedirected;
   }
 
   bool is_failing() const { return is_failing_; }
@@ -54,6 +54,7 @@ class FailureDetector {
 
   /// Counts a call that could go to this failing server, and returns true if it may do so as a trial.
   bool offer_trial(Duration period, TimePoint now) {
+    if (now >= failure_time_ + kMaxFailureAge) return true;
     return ++skip_count_ >= kCallsPerTrial && now >= trial_time_ && now >= failure_time_ + period;
   }
   /// The next trial follows at once if this one succeeds.
@@ -68,6 +69,8 @@ class FailureDetector {
   static constexpr std::uint64_t kRecoveryCallCount = 16;
   /// Without it, every call of a slow caller would be a trial.
   static constexpr std::uint64_t kCallsPerTrial = 10;
+  /// An older failure diverts no call, because its cause may have ended while the client was idle.
+  static constexpr Duration kMaxFailureAge = std::chrono::seconds(10);
 
   /// These two count from `period_start_time_`. Successes are not counted while there is no failure.
   std::uint64_t failure_count_ = 0;

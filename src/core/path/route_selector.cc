@@ -10,6 +10,8 @@ namespace {
 
 /// The time for a better route to answer after a worse one has.
 constexpr Duration kRepeatInterval = std::chrono::milliseconds(10);
+/// A preferred address with heavy loss answers some probes, but must not take the calls from a healthy one.
+constexpr std::uint32_t kAnsweredRoundsBeforeReturn = 8;
 
 Address get_first_address(const std::vector<Address>& addresses) {
   return addresses.empty() ? Address{} : addresses.front();
@@ -139,7 +141,9 @@ std::span<const RouteProbe> RouteSelector::run_timer(TimePoint now) {
   if (has_host_name()) NameState::find_state(name_)->start_refresh(kRefreshInterval / 4);
   if (has_preferred_address()) return {};
   if (!return_search_) return_search_ = std::make_unique<RouteSearch>(ports_, entropy_, now);
-  if (const RouteProbe* answer = return_search_->find_best_answer(0)) {
+  const RouteProbe* const answer = return_search_->find_best_answer(0);
+  answered_round_count_ = answer != nullptr ? answered_round_count_ + 1 : 0;
+  if (answered_round_count_ >= kAnsweredRoundsBeforeReturn) {
     const std::span<const RouteProbe> probes = return_search_->repeat_better_probes(*answer);
     if (probes.empty()) change_route(answer->route, answer->incarnation);
     return probes;

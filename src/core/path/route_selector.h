@@ -90,6 +90,8 @@ class RouteSelector {
 
   std::unique_ptr<RouteSearch> failure_search_;
   std::unique_ptr<RouteSearch> return_search_;
+  /// The consecutive rounds of `return_search_` that have had an answer.
+  std::uint32_t answered_round_count_ = 0;
   ServerName name_;
   SourcePortPool& ports_;
   const EntropySource& entropy_;

@@ -35,8 +35,9 @@ def test_unknown_outcome_is_resolved_and_not_repeated(session: crpc.Session, ser
 def test_invalid_option_is_named(session: crpc.Session) -> None:
     for name in ("max_attempts", "initial_backoff", "max_backoff", "budget_ratio", "budget_burst",
                  "resolution_timeout"):
+        options: dict[str, Any] = {name: -1}
         with pytest.raises(crpc.Error, match=f"^{name} .*-1"):
-            crpc.make_retrying_session(session, **{name: -1})
+            crpc.make_retrying_session(session, **options)
 
 
 @pytest.mark.parametrize("method", [HOLD, RELEASE])
