@@ -298,7 +298,10 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
       return is_refused && (session.server->has_drained || cluster_.may_impersonate_server);
     case Status::kUnavailable:
       if (result.get_error_message().starts_with("the server is down"))
-        return is_refused && !call.addressed_generation && !call.waits_for_ready();
+        return is_refused && !call.addressed_generation && !call.waits_for_ready() &&
+               cluster_.silences.has_silence_since(
+                   {session.client.machine->index, session.client.generation, session.server->index},
+                   call.submit_time);
       return is_refused && call.is_answered && has_own_error();
     case Status::kUnknownMethod:
       return is_refused && plan.method == kUnregisteredMethod;

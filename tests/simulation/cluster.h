@@ -11,6 +11,7 @@
 #include "simulation/datagram_cipher.h"
 #include "simulation/random.h"
 #include "simulation/run_seed.h"
+#include "simulation/silence_monitor.h"
 
 namespace crpc::simulation {
 
@@ -130,6 +131,8 @@ class Cluster {
   /// The clients and servers between which a handler has outlasted its abandoned call by the give_up_timeout.
   /// Only their connections may end for that.
   std::set<std::pair<const Machine*, const Machine*>> hung_pairs;
+  /// WireChecker maintains it.
+  SilenceMonitor silences;
   /// Set when a machine first gets a key that its peers lack.
   bool may_fail_authentication = false;
   bool has_retired_key = false;

@@ -14,6 +14,8 @@ using detail::read_layout;
 
 /// Long enough that ciphertext does not contain these bytes by chance.
 constexpr std::size_t kVisiblePayloadBytes = 12;
+/// A client's timers start with its poll, and the datagram leaves at its end.
+constexpr Duration kMaxPollDuration = std::chrono::milliseconds(5);
 
 std::uint64_t get_client_connection_id(ByteView handshake_datagram) {
   return read_layout<detail::HandshakeId>(handshake_datagram.subspan(sizeof(detail::ControlHeader)))
@@ -50,7 +52,20 @@ void WireChecker::check_sent_datagram(const testing::Datagram& datagram) {
     check_data(datagram);
   } else if (!has_type(datagram.bytes, DatagramType::kHello)) {
     check_control_reply(datagram);
+  } else if (const detail::HelloPurpose purpose = read_layout<detail::Hello>(datagram.bytes)->purpose;
+             purpose == detail::HelloPurpose::kConnect || purpose == detail::HelloPurpose::kInspect) {
+    record_request(datagram, get_client_connection_id(datagram.bytes));
   }
+}
+
+SilenceMonitor::Conversation& WireChecker::record_request(const testing::Datagram& datagram,
+                                                          std::uint64_t connection_id) {
+  const Machine& client = cluster_.get_machine(datagram.source);
+  SilenceMonitor::Conversation& conversation = cluster_.silences.get_conversation(
+      {client.index, client.generation, cluster_.get_machine(datagram.destination).index}, connection_id);
+  conversation.record_request(datagram.departure_time + client.clock_offset,
+                              client.options.tuning.failure_timeout - kMaxPollDuration);
+  return conversation;
 }
 
 void WireChecker::check_mtu(const testing::Datagram& datagram, const Machine& machine) {
@@ -96,7 +111,8 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
        datagram.source,
        welcome.connection_id,
        FrameChecker(cluster_, history_, credits_, connections_.size(),
-                    cluster_.get_machine(datagram.source).generation, welcome.header.key_id)});
+                    cluster_.get_machine(datagram.source).generation, welcome.header.key_id),
+       welcome.handshake.client_connection_id});
   credits_.record_server(connections_.size() - 1, welcome.incarnation);
 }
 
@@ -108,6 +124,15 @@ void WireChecker::check_data(const testing::Datagram& datagram) {
   const bool is_from_client = opened->header.type == DatagramType::kClientData;
   if (is_from_client) {
     connection.client = &cluster_.get_machine(datagram.source);
+    const bool is_first = connection.conversation == nullptr;
+    connection.conversation = &record_request(datagram, connection.client_id);
+    if (is_first) {
+      // The client has accepted the WELCOME.
+      connection.conversation->record_answer(datagram.departure_time + connection.client->clock_offset);
+      record_request(datagram, connection.client_id);
+    } else if (connection.conversation->silence_end_time == TimePoint::max()) {
+      credits_.record_silence(opened->connection_index);
+    }
     cluster_.require(datagram.destination == connection.server || cluster_.may_impersonate_server,
                      "server-identity",
                      "the client of connection {} accepted the WELCOME of a server that it did not dial",
@@ -179,8 +204,12 @@ void WireChecker::record_received_datagram(const testing::Datagram& datagram) {
   const auto opened = cluster_.cipher.open_datagram(bytes);
   if (!opened) return;
   Connection& connection = connections_[opened->connection_index];
-  if (!cluster_.has_violation() && connection.client == &cluster_.get_machine(datagram.destination))
-    connection.frames.record_delivered_packet(opened->plaintext);
+  if (cluster_.has_violation() || connection.client != &cluster_.get_machine(datagram.destination)) return;
+  connection.frames.record_delivered_packet(opened->plaintext);
+  if (opened->header.packet_number > connection.delivered_packet_number) {
+    connection.delivered_packet_number = opened->header.packet_number;
+    connection.conversation->record_answer(cluster_.get_local_time(*connection.client));
+  }
 }
 
 }  // namespace crpc::simulation

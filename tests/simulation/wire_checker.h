@@ -22,9 +22,13 @@ class WireChecker {
     Address server;
     std::uint64_t id;
     FrameChecker frames;
+    std::uint64_t client_id;
     std::uint64_t client_packet_number = 0;
     std::uint64_t server_packet_number = 0;
-    /// Null until the client sends data.
+    /// The highest that has reached the client.
+    std::uint64_t delivered_packet_number = 0;
+    /// These two are null until the client sends data.
+    SilenceMonitor::Conversation* conversation = nullptr;
     const Machine* client = nullptr;
     /// By token.
     std::map<std::uint64_t, Address> challenged_addresses{};
@@ -38,6 +42,9 @@ class WireChecker {
   };
 
   void trace_datagram(std::string_view action, const testing::Datagram& datagram);
+  /// A client sends `datagram` for its connection `connection_id`.
+  SilenceMonitor::Conversation& record_request(const testing::Datagram& datagram,
+                                               std::uint64_t connection_id);
   void check_control_reply(const testing::Datagram& datagram);
   void check_data(const testing::Datagram& datagram);
   void check_server_destination(const Connection& connection, const testing::Datagram& datagram);
