@@ -33,6 +33,14 @@ TEST_F(DrainTest, CrashedClientWithAnUnacknowledgedOutcomeCostsTwoSeconds) {
   EXPECT_NEAR(measure_drain() / 1.0s, 2, 0.05);
 }
 
+TEST_F(DrainTest, ClientThatCrashedLongBeforeTheDrainCostsUnder200Milliseconds) {
+  run_call(kEcho, "a");
+  client->crash();
+  simulation.run_for(2s);
+  EXPECT_LT(measure_drain(), 200ms);
+  EXPECT_FALSE(server->get_endpoint().is_drained_without_loss());
+}
+
 TEST_F(DrainTest, WaitsForAClientThatMissedItsResponseOrRefusal) {
   for (const MethodId method : {kEcho, kCustom, kDefer}) {
     start_nodes();

@@ -145,7 +145,6 @@ class LoopbackTest : public ::testing::Test {
     if (!server) create_server();
     server->start();
     options.credentials = key;
-    options.tuning.failure_timeout = failure_timeout;
     client.emplace(options);
     session = client->open_session(server->get_local_address(), kUnnamedSession);
   }
@@ -159,8 +158,6 @@ class LoopbackTest : public ::testing::Test {
   }
 
   const ClusterKey key = ClusterKey::generate();
-  /// On a loaded machine, a healthy server can be silent for longer than the default.
-  Duration failure_timeout = kTestTimeout;
   std::atomic<std::uint64_t> echo_count{0};
   ThreadBlocker blocker;
   Collector<ServerCall> deferred_calls;

@@ -145,7 +145,6 @@ TEST_P(ThreadPoolTest, ClientOfAHungHandlerMovesToAnotherSocket) {
     blocker.block_thread();
     call.respond(as_bytes("late"));
   });
-  failure_timeout = Tuning{}.failure_timeout;
   start_and_connect();
   submit_text(kCustom, "");
   blocker.wait_until_blocked();

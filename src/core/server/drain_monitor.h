@@ -22,10 +22,11 @@ class DrainMonitor {
   /// other packet during the drain may be due to a lost request.
   static constexpr Duration kBusySilence = std::chrono::seconds(2);
 
-  /// Starts to wait for the current connections. Later ones only inspect the server.
+  /// Starts to wait for the current connections. Later ones only inspect the server. A silence that began
+  /// earlier counts, so the connection of a client that crashed long ago costs only the notices.
   void start_waiting(ConnectionTable& connections, TimePoint now) {
     for (const ServerConnection& connection : connections.get_confirmed_connections())
-      clients_.push_back({connection.id, connection.channel.received_packets.get_highest(), now});
+      clients_.push_back({connection.id, connection.channel.received_packets.get_highest(), connection.last_reply_time});
     check_time_ = now;
   }
 
