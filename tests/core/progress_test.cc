@@ -76,7 +76,7 @@ TEST_F(ProgressTest, SlowCallOfAnotherSessionDoesNotProlongTheBlockOfAHungHandle
   EXPECT_THAT(run_call(kEcho, "a", {.timeout = 5s}), HasResponse("a"));
 }
 
-TEST_F(ProgressTest, ConnectionThatGivesUpIgnoresTheRestOfItsReceivedBatch) {
+TEST_F(ProgressTest, HungHandlerThatBlocksASessionFailsNoTransferOfAnother) {
   // Each poll of the slow client reads several datagrams.
   start_nodes({}, {.tuning = {.give_up_timeout = 100ms}, .hardware = {.cpu_per_poll = 1ms}},
               {.slot_count = 1});
@@ -87,7 +87,7 @@ TEST_F(ProgressTest, ConnectionThatGivesUpIgnoresTheRestOfItsReceivedBatch) {
   session = client->open_session(*server);
   for (int count = 0; count < 30; ++count) submit_call(kCustom, "", {.timeout = 5s});
   EXPECT_THAT(wait_for_completion(blocked_call), HasResponse("a"));
-  EXPECT_EQ(wait_for_completion(calls.back()).status, Status::kSessionReset);
+  EXPECT_EQ(wait_for_completion(calls.back()).status, Status::kOk);
 }
 
 TEST_F(ProgressTest, GatewayThatGivesUpOnAHungHandlerKeepsItsOpenReply) {

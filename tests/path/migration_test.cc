@@ -1,8 +1,6 @@
 #include <map>
 #include <set>
 
-#include <gtest/gtest-spi.h>
-
 #include "path/path_fixture.h"
 
 namespace crpc::test {
@@ -134,23 +132,27 @@ TEST_F(MigrationTest, UntransmittedCallsLeaveAHungServerThread) {
   EXPECT_THAT(wait_for_completion(transmitted_call), HasResponse("a"));
 }
 
-TEST_F(MigrationTest, CallOnAHungServerThreadKeepsItsSlotAndItsResponse) {
+TEST_F(MigrationTest, HungServerThreadBlocksASessionForTwoSecondsAtMost) {
   const TrackedCall& transmitted_call = submit_call_to_hung_thread({.slot_count = 1});
   const TrackedCall& queued_call = submit_call(kEcho, "b", {.timeout = 20s});
-  simulation.run_for(10s);
-  EXPECT_THAT(queued_call.completions, IsEmpty());
+  simulation.run_for(2s);
+  EXPECT_THAT(queued_call.completions, ElementsAre(HasResponse("b")));
   drop_filter = nullptr;
   EXPECT_THAT(wait_for_completion(transmitted_call), HasResponse("a"));
-  EXPECT_THAT(wait_for_completion(queued_call), HasResponse("b"));
 }
 
-using KnownIssueMigrationTest = MigrationTest;
-
-TEST_F(KnownIssueMigrationTest, HungServerThreadBlocksASessionForTwoSecondsAtMost) {
-  submit_call_to_hung_thread({.slot_count = 1});
-  const TrackedCall& queued_call = submit_call(kEcho, "b", {.timeout = 20s});
+TEST_F(MigrationTest, SessionKeepsItsSlotLimitOnTheConnectionThatReplacesASilentOne) {
+  const TrackedCall& transmitted_call = submit_call_to_hung_thread({.slot_count = 1});
+  for (int count = 0; count < 3; ++count) submit_call(kDefer, "", {.timeout = 20s});
+  simulation.run_for(200ms);
+  EXPECT_THAT(deferred_calls, IsEmpty());
   simulation.run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(queued_call.completions, ::testing::Not(IsEmpty())), "queued_call");
+  EXPECT_EQ(deferred_calls.size(), 1U);
+  // The answer on the old connection frees no slot of the new one.
+  drop_filter = nullptr;
+  wait_for_completion(transmitted_call);
+  simulation.run_for(1s);
+  EXPECT_EQ(deferred_calls.size(), 1U);
 }
 
 TEST_F(MigrationTest, NewRouteIsSearchedForALargerMtu) {

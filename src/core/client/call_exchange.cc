@@ -264,25 +264,15 @@ void CallExchange::fail_calls(const CallError& error, TimePoint now) {
   CRPC_ASSERT(call_count_ == 0 && !poller_.has_pending_calls() && requests_.get_unsent_bytes() == 0);
 }
 
-bool CallExchange::has_live_call() const {
-  const TimePoint max_hang_time = poller_.get_confirmed_time() - context_.options.tuning.give_up_timeout;
-  return calls_.has_transmitted_call([&](const Call& call) {
-    // Only a DetachedCall can be pending.
-    return !call.is_cancelled_in_handler() ||
-           (call.awaits_resolution() && static_cast<const DetachedCall&>(call).pending_time > max_hang_time);
-  });
-}
-
-bool CallExchange::is_hung_call_blocking_session() const {
-  return calls_.has_transmitted_call([this](const Call& call) {
-    ClientSession& session = *call.session;
-    if (&calls_.get_usage(call) != &session.usage || !call.is_cancelled_in_handler() ||
-        !session.is_waiting_for_slot())
-      return false;
-    // A deferred call that has added a slot takes none from the others, except from large requests.
-    return session.slot_limit < session.base_slot_count + session.usage.deferred_count ||
-           (call.request_bytes > kMaxSmallMessageBytes && !session.large_queue.empty());
-  });
+void CallExchange::fail_hung_calls(const CallError& error, TimePoint now) {
+  const TimePoint max_time = poller_.get_confirmed_time() - context_.options.tuning.give_up_timeout;
+  for (auto next = calls_.detached_calls.begin(); next != calls_.detached_calls.end();) {
+    DetachedCall& call = *next++;
+    if (!call.is_cancelled_in_handler() || call.pending_time > max_time) continue;
+    if (is_resolvable(call) && call.awaits_resolution())
+      resolver_->take_unresolved_call(connection_id_, split_call(call));
+    finish_call(call, describe_error(call, error), now);
+  }
 }
 
 // The server's frames.

@@ -111,6 +111,11 @@ class CallExchange {
   /// Ends every call, or passes it to the resolver, after return_unsent_calls.
   void fail_calls(const CallError& error, TimePoint now);
 
+  /// Ends the calls of has_hung_call. The server keeps their entries until the connection ends.
+  void fail_hung_calls(const CallError& error, TimePoint now);
+  /// See CallTable. Follows return_unsent_calls.
+  void separate_slots(std::uint64_t key) { calls_.separate_slots(key); }
+
   // Receiving.
 
   void prefetch_oldest_calls() {
@@ -187,24 +192,16 @@ class CallExchange {
   TimePoint get_oldest_submit_time() const { return calls_.get_oldest_submit_time(); }
   /// True once the transmissions for some call have failed for the whole give_up_timeout.
   bool is_stalled() const { return is_stalled_; }
-  /// Returns the longest time for which a handler has run on after the cancellation of its call, or zero if
-  /// that is below the give_up_timeout.
-  Duration measure_hang_duration() {
-    if (!poller_.has_pending_calls()) return {};
-    return poller_.measure_hang_duration(calls_.detached_calls, context_.options.tuning.give_up_timeout);
+  /// True if a handler has run on for the give_up_timeout after the cancellation of its call.
+  bool has_hung_call() {
+    return poller_.has_pending_calls() &&
+           poller_.has_hung_call(calls_.detached_calls, context_.options.tuning.give_up_timeout);
   }
-  /// True if a transmitted call is not completed, if the server has yet to acknowledge its cancellation, or
-  /// if it awaits its resolution from a handler that is not hung.
-  bool has_live_call() const;
   bool has_unanswered_request() const {
     return calls_.has_transmitted_call([](const Call& call) {
       return call.state == CallState::kRequested || call.state == CallState::kPushing;
     });
   }
-  /// True if a session waits for a slot that a cancelled call holds until its handler answers.
-  bool is_hung_call_blocking_session() const;
-  /// Returns when the server confirmed the earliest such cancellation, after a nonzero measure_hang_duration.
-  TimePoint get_hang_start_time() const { return poller_.get_min_cancel_time(); }
   /// Returns what limits the transfers or the pending calls, or kApplication.
   Bottleneck find_bottleneck() const {
     return transfers_.find_bottleneck().value_or(poller_.has_pending_calls() ? Bottleneck::kHandler

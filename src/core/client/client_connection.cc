@@ -65,6 +65,7 @@ ClientConnection::~ClientConnection() {
   };
   if (link_ && std::ranges::none_of(peer_.connections, has_same_server))
     peer_.former_usage.erase(link_->incarnation);
+  peer_.former_usage.erase(id_);
   apply_server_limits(peer_);
 }
 
@@ -103,6 +104,7 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
     const bool is_definite =
         handshake_.has_refusal() || (context_.path_errors.find_cause(get_route().address, now) &&
                                      peer_.routes.get_name().get_addresses().size() > 1);
+    if (is_definite) handshake_.hasten_hellos();
     if (route_.report_failure(is_definite, now)) return set_state(State::kClosed);
   }
 
@@ -233,8 +235,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   }
   route_.avoid_lossy_port(peer_.connection == this, now);
   // Only poll_transmit may end the connection: a server's reply may be open now, and further acks may follow.
-  if (!takes_new_calls()) preemption_.disarm();
-  has_hung_call_ = link_->exchange.measure_hang_duration() > Duration::zero();
+  has_hung_call_ = link_->exchange.has_hung_call();
   if (state_ == State::kClosing && link_->recovery.get_probe_time() == TimePoint::max())
     set_state(State::kClosed);
 }
@@ -308,7 +309,7 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
   if (can_admit_queued_call(now)) return link_->scheduler.get_last_batch_time();
   TimePoint time = std::min(keepalive_time, link_->get_next_timeout(is_validated(now), now));
   if (is_parallel()) time = std::min(time, get_parallel_check_time(*this));
-  return std::min(time, state_ == State::kRetiring ? preemption_.get_check_time() : peer_.close_time);
+  return state_ == State::kRetiring ? time : std::min(time, peer_.close_time);
 }
 
 void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
@@ -328,7 +329,6 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
     handle_probe_timeout(now);
   }
   if (std::exchange(has_hung_call_, false)) give_up_hung_calls(now);
-  if (state_ == State::kRetiring && receive_horizon >= preemption_.get_check_time()) check_preemption(now);
   if (now >= peer_.close_time || link_->is_exhausted()) start_retirement();
   if (state_ > State::kRetiring) return;
 
@@ -424,7 +424,9 @@ void ClientConnection::handle_silence(TimePoint now) {
       // If search_own_server moves this connection, the peer's route must not look like that of another
       // server.
       routes.change_route(routes.get_route(), link_->incarnation);
-      return start_retirement();
+      start_retirement();
+      // The thread that has these calls does not work on them, and the next connection goes to another.
+      return link_->exchange.separate_slots(id_);
     }
     if (routes.get_incarnation() == link_->incarnation) return route_.move_to_route(routes.get_route(), now);
   }
@@ -432,21 +434,14 @@ void ClientConnection::handle_silence(TimePoint now) {
   route_.search_own_server(now);
 }
 
-// Only the end of the connection frees the slot of a call that its handler never answers. The other calls
-// finish first, unless the hung ones block a session after a second give_up_timeout.
+// The server forgets such calls only with the connection, which therefore ends once its other calls have.
 void ClientConnection::give_up_hung_calls(TimePoint now) {
-  if (state_ > State::kRetiring || link_->exchange.measure_hang_duration() == Duration::zero()) return;
+  if (state_ > State::kRetiring || !link_->exchange.has_hung_call()) return;
   start_retirement();
-  const Duration timeout = context_.options.tuning.give_up_timeout;
-  const CallError error = make_give_up_error(
-      "a handler did not answer a cancelled call within the give_up_timeout of {limit} ms", timeout);
-  if (!link_->exchange.has_live_call()) return close_immediately(error, now);
-  preemption_.arm_timer(link_->exchange.get_hang_start_time() + 2 * timeout, error);
-}
-
-void ClientConnection::check_preemption(TimePoint now) {
-  if (const std::optional<CallError> error = preemption_.check_sessions(link_->exchange, now))
-    close_immediately(*error, now);
+  link_->exchange.fail_hung_calls(
+      make_give_up_error("a handler did not answer a cancelled call within the give_up_timeout of {limit} ms",
+                         context_.options.tuning.give_up_timeout),
+      now);
 }
 
 void ClientConnection::start_retirement() {

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "core/client/connection_route.h"
-#include "core/client/slot_preemption.h"
 
 namespace crpc::detail {
 
@@ -16,8 +15,7 @@ using DeadlineHook =
 using TimerHook = boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 /// The state machine of one outgoing connection. Its parts do the work: Handshake opens it, ConnectionLink
-/// carries its datagrams, Liveness judges its server, ConnectionRoute chooses its path, and SlotPreemption
-/// tells when it blocks a session.
+/// carries its datagrams, Liveness judges its server, and ConnectionRoute chooses its path.
 class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<BulkTag> {
  public:
   /// A connection only moves down this list.
@@ -154,9 +152,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void follow_route_change() {
     if (route_.detect_change()) start_retirement();
   }
-  /// A session of the peer has begun to wait for a slot. Returns true if the connection must be scheduled
-  /// again, because it may have to end for that.
-  bool request_preemption() { return state_ == State::kRetiring && preemption_.request_check(); }
   /// Leaves new calls to another connection, and closes once the current ones are resolved.
   void start_retirement();
   /// Fails the transmitted calls and returns the others to their queues.
@@ -192,7 +187,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// an answer.
   void detect_down_server(TimePoint now);
   void give_up_hung_calls(TimePoint now);
-  void check_preemption(TimePoint now);
 
   std::uint64_t id_;
   CoreContext& context_;
@@ -205,7 +199,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   Liveness liveness_{context_};
   ConnectionRoute route_{context_, peer_};
   Handshake handshake_;
-  SlotPreemption preemption_;
 };
 
 }  // namespace crpc::detail

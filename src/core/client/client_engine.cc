@@ -201,8 +201,6 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
   if (queues_.has_backlog())
     queues_.set_exemption_share(*call.session.peer, is_answering(*call.session.peer));
   if (!is_due && !is_behind) connections_.schedule_peer(*call.session.peer, now);
-  if (!is_behind && call.session.is_waiting_for_slot())
-    connections_.request_preemption(*call.session.peer, now);
 }
 
 ClientEngine::RefusedCall ClientEngine::record_refusal(MethodId method, CallCallback&& callback,

@@ -154,13 +154,6 @@ void ConnectionPool::schedule_peer(Peer& peer, TimePoint now) {
   }
 }
 
-void ConnectionPool::request_preemption(const Peer& peer, TimePoint now) {
-  for (ClientConnection* connection : peer.connections) {
-    if (connection->request_preemption() && connection != receiving_connection_)
-      scheduler_.schedule_connection(*connection, now);
-  }
-}
-
 void ConnectionPool::connect_peer(Peer& peer, TimePoint now) {
   peer.health.record_demand(now);
   if (peer.connection == nullptr) connections_.create_object(context_, queues_, peer);

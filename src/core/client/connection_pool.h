@@ -29,8 +29,6 @@ class ConnectionPool {
   void schedule_peer(Peer& peer, TimePoint now);
   /// Connects to `peer`, or keeps probing its server, as if a call were waiting.
   void connect_peer(Peer& peer, TimePoint now);
-  /// A session of `peer` has begun to wait for a slot, which a retiring connection may have to give up.
-  void request_preemption(const Peer& peer, TimePoint now);
   /// Call it after every change to `connection`. It destroys a closed connection.
   void update_connection(ClientConnection& connection, TimePoint now);
 

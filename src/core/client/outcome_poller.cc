@@ -48,14 +48,14 @@ bool OutcomePoller::write_frame(PacketBuilder& builder, std::uint64_t highest_re
   return true;
 }
 
-Duration OutcomePoller::measure_hang_duration(const CallsBySequence& calls, Duration min_duration) {
+bool OutcomePoller::has_hung_call(const CallsBySequence& calls, Duration min_duration) {
   const TimePoint max_time = confirmed_poll_time_ - min_duration;
-  if (min_cancel_time_ > max_time) return {};
+  if (min_cancel_time_ > max_time) return false;
   min_cancel_time_ = TimePoint::max();
   for (const DetachedCall& call : calls) {
     if (call.is_cancelled_in_handler()) min_cancel_time_ = std::min(min_cancel_time_, call.pending_time);
   }
-  return min_cancel_time_ > max_time ? Duration::zero() : confirmed_poll_time_ - min_cancel_time_;
+  return min_cancel_time_ <= max_time;
 }
 
 }  // namespace crpc::detail

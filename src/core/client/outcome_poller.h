@@ -45,12 +45,11 @@ class OutcomePoller {
   /// Writes a POLL if one is due. Returns false if the batch is full.
   bool write_frame(PacketBuilder& builder, std::uint64_t highest_received_number);
 
-  /// Returns the longest time for which a handler of `calls` is known to have run on after the cancellation
-  /// of its call, or zero if that is below `min_duration`.
-  Duration measure_hang_duration(const CallsBySequence& calls, Duration min_duration);
+  /// True if a handler of `calls` is known to have run on for `min_duration` after the cancellation of its
+  /// call.
+  bool has_hung_call(const CallsBySequence& calls, Duration min_duration);
   /// Returns the time up to which the handlers of the pending calls are known to have run.
   TimePoint get_confirmed_time() const { return confirmed_poll_time_; }
-  TimePoint get_min_cancel_time() const { return min_cancel_time_; }
 
  private:
   static constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);

@@ -121,7 +121,6 @@ struct alignas(64) ClientSession : SessionBackend {
     CRPC_ASSERT(group != large_request_groups.end());
     return *group;
   }
-  bool is_waiting_for_slot() { return queued_count > 0 && get_ready_call() == nullptr; }
 
   /// Returns the queued call that can take a slot now, or null.
   DetachedCall* get_ready_call() {

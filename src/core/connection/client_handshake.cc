@@ -77,12 +77,9 @@ void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, 
   schedule_next_hello(min_backoff, now);
 }
 
-// The intervals grow fivefold, because a burst of clients sends each HELLO before any sees an answer. Those
-// to a server that has refused only double, because they drive the search for another.
 void Handshake::schedule_next_hello(Duration min_backoff, TimePoint now) {
-  backoff_ = unanswered_count_ == 0
-                 ? kFirstHelloInterval
-                 : std::min(backoff_ * (has_refusal() ? 2 : 5), ProbeBackoff::kMaxInterval);
+  backoff_ = unanswered_count_ == 0 ? kFirstHelloInterval
+                                    : std::min(backoff_ * backoff_factor_, ProbeBackoff::kMaxInterval);
   const Duration interval =
       std::max({min_backoff, backoff_, kFirstHelloInterval * (1 << min_backoff_exponent_)});
   const auto jitter = std::to_integer<int>(id_.client_nonce[unanswered_count_++ % id_.client_nonce.size()]);

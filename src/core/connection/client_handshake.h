@@ -75,6 +75,8 @@ class Handshake {
     refusal_error_ = error;
     refusal_lifetime_ = kRefusalLifetime;
   }
+  /// The next HELLOs drive a search for another server, and so follow each other sooner.
+  void hasten_hellos() { backoff_factor_ = 2; }
   bool has_refusal() const { return refusal_error_.has_value(); }
   /// True if a server has answered one of the latest HELLOs, although not with WELCOME.
   bool has_recent_answer() const {
@@ -123,6 +125,8 @@ class Handshake {
   TimePoint last_hello_time_;
   TimePoint hello_time_;
   Duration backoff_{};
+  /// A burst of clients sends each HELLO before any sees an answer, so the intervals grow quickly.
+  int backoff_factor_ = 5;
   Duration silence_duration_{};
 };
 

@@ -173,9 +173,15 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
 }
 
 void HandshakeResponder::postpone_hello(const ReceivedHello& received, TimePoint now) {
-  last_retry_time_ = std::min(std::max(last_retry_time_, now) + exchange_interval_, now + kMaxRetryDelay);
+  Duration delay = std::max(last_retry_time_ - now, Duration::zero()) + exchange_interval_;
+  if (delay <= kMaxRetryDelay) {
+    last_retry_time_ = now + delay;
+  } else {
+    // The others must not all return at the end of the schedule.
+    delay = kMaxRetryDelay / 2 + kMaxRetryDelay * draw_random<std::uint16_t>(context_.entropy) / 65536;
+  }
   send_notice(received, NoticeReason::kBusy, make_retry_token(received.source, now), false,
-              static_cast<std::uint32_t>((last_retry_time_ - now) / std::chrono::microseconds(1)));
+              static_cast<std::uint32_t>(delay / std::chrono::microseconds(1)));
 }
 
 // Under load, the sockets of a thread together spend a third of its time on key exchanges.

@@ -26,7 +26,8 @@ class DrainMonitor {
   /// earlier counts, so the connection of a client that crashed long ago costs only the notices.
   void start_waiting(ConnectionTable& connections, TimePoint now) {
     for (const ServerConnection& connection : connections.get_confirmed_connections())
-      clients_.push_back({connection.id, connection.channel.received_packets.get_highest(), connection.last_reply_time});
+      clients_.push_back(
+          {connection.id, connection.channel.received_packets.get_highest(), connection.last_reply_time});
     check_time_ = now;
   }
 
