@@ -62,4 +62,17 @@ because its calls would otherwise stay on a blocked thread. And hung handlers st
 
 The chaos scenario `hang` is not part of CI, and first ran after these changes. It failed on 6 of 6 seeds, against 1 of 6 at 5dc1139 in alternating runs on a loaded machine: some workload had
 no success for 5 s. The failures were not traced. They match the deleted rule that ended a silent connection to free its slots, because slots are per server and a hung thread belongs to a server that is up.
-The scenario is unchanged. Slots for each connection of a server would avoid this without ending calls, but would let a session exceed its credits; neither is tried.
+The scenario is unchanged. Slots for each connection of a server would avoid this without ending calls, but would let a session exceed its credits; neither was tried then.
+
+**Chosen: a connection that is replaced takes its slots with it.** That happens only after `failure_timeout` of silence while the server answers route probes. The scenario then passed unchanged.
+The bound holds for each server thread, as it does for each server: a session with a blocked thread can have twice its slots in flight to one process.
+
+| Option | Why not |
+|---|---|
+| End the connection when a session needs its slots, as 5dc1139 did after 1.5 s | Every call on it, of any session, ends as `unknown`, although the thread may return. |
+| Slots for every connection | Parallel connections would multiply a session's bounds without any fault. |
+| The server states that a socket is blocked | It would not cover a path that drops one connection's packets. Not built. |
+| Replace every connection that is silent for `failure_timeout`, without asking the server | A pause of a server would cost a key exchange for each waiting client. Not built, so the client still counts three probes after an answer. |
+
+**Hung handlers.** The client now ends only the hung call after `give_up_timeout`, and retires its connection. That deleted `SlotPreemption`, the second timeout and the hook in the submission path.
+The detector for a call that is lost every time stays: without it, an undeliverable response would hold a slot for ever.
