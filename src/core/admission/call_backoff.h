@@ -50,10 +50,19 @@ class CallBackoff {
   /// keeps enough of its timeout to pass the server's queue and to recover from a loss.
   TimePoint compute_batch_time(TimePoint submit_time, TimePoint deadline) const {
     return std::max(get_retry_time(),
-                    std::min(batch_time_ + interval_, submit_time + (deadline - submit_time) / 8 * 3));
+                    std::min(batch_time_ + interval_, submit_time + get_max_hold(deadline - submit_time)));
+  }
+  /// Applies the same limit to a batch `delay`. After a refusal calls fail anyway, and full batches matter
+  /// more.
+  Duration limit_batch_delay(Duration delay) const {
+    return batch_time_ - retry_time_ < RetrySchedule::kMaxDelay && retry_time_ != TimePoint{}
+               ? delay
+               : std::min(delay, get_max_hold(timeout_));
   }
 
  private:
+  static Duration get_max_hold(Duration timeout) { return timeout / 8 * 3; }
+
   /// At this interval, batches take about a tenth of a server's time. A longer one would save little.
   static constexpr Duration kMaxIntervalPerClient = std::chrono::microseconds(64);
   /// The interval is kIntervalGain times the server's delay beyond this part of the timeout.

@@ -47,15 +47,15 @@ class QueueDelayLimiter {
     if (is_late || queue_delay >= std::min(kMinQueueDelay, call.time_remaining / (2 * kMaxWaitDivisor)))
         [[unlikely]]
       update_median(median_timeout_, call.time_remaining);
-    // A call that has spent its time elsewhere is late in any queue.
-    if (is_late && queue_delay > median_timeout_ / kMaxWaitDivisor) [[unlikely]] {
+    // A retransmission, or a call that has spent its time in its client, is late in any queue.
+    if (is_late && queue_delay > median_timeout_ / 2) [[unlikely]] {
       monitor_.record_late_call(std::max(median_timeout_, call.time_remaining), now);
     } else {
       monitor_.record_wait(queue_delay, now);
     }
     // A limit per call alone would starve the clients whose calls have waited in their own queues.
     if (monitor_.is_overloaded(call.time_remaining, now) &&
-        call.wait > std::max(monitor_.get_late_timeout(), call.time_remaining) / kMaxWaitDivisor)
+        call.wait > std::max(median_timeout_, call.time_remaining) / kMaxWaitDivisor)
       return Verdict::kOverloaded;
     return is_late ? Verdict::kLate : Verdict::kRun;
   }

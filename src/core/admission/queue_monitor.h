@@ -31,7 +31,6 @@ class QueueMonitor {
     return is_overloaded(now) && timeout - timeout / 5 <= late_timeout_;
   }
   bool has_late_call() const { return late_timeout_ != Duration::zero(); }
-  Duration get_late_timeout() const { return late_timeout_; }
 
   void record_late_call(Duration timeout, TimePoint now) {
     if (is_expired(now)) *this = {};

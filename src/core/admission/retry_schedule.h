@@ -13,9 +13,9 @@ namespace crpc::detail {
 /// return one by one. Thread-safe.
 class RetrySchedule {
  public:
-  /// Refusals take at most an eighth of the time.
-  static constexpr int kSpacingFactor = 8;
-  /// Bounds the time for which calls fail after an overload. It is reached at about 2,500 clients per thread.
+  /// Refusals take at most a sixteenth of the time.
+  static constexpr int kSpacingFactor = 16;
+  /// Bounds the time for which calls fail after an overload. It is reached at about 1,300 clients per thread.
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(150);
 
   explicit RetrySchedule(std::size_t thread_count)

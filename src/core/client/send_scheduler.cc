@@ -75,7 +75,8 @@ void SendScheduler::expedite_late_call() {
 // The batch delay counts from the oldest queued call, because the time before that call delays nobody. A
 // call that follows a whole idle interval leaves at once.
 TimePoint SendScheduler::get_batch_end_time() const {
-  const Duration delay = std::max(batch_delay_, client_batch_delay_);
+  const Duration delay =
+      exchange_.get_backoff().limit_batch_delay(std::max(batch_delay_, client_batch_delay_));
   const TimePoint interval_end_time = last_batch_time_ + delay;
   const TimePoint first_unsent_time = exchange_.get_requests().get_first_unsent_time();
   if (first_unsent_time >= interval_end_time) return interval_end_time;

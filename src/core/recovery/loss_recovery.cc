@@ -17,6 +17,10 @@ constexpr int kProbeMarginDivisor = 6;
 /// The first probe waits for at least this part of the ack gap. A sender of an incast has too few samples to
 /// see the queue grow, and the copies in the probes of all senders would overflow it.
 constexpr int kAckGapDivisor = 4;
+/// The queue of a server that is not overloaded rarely exceeds this many batch delays.
+constexpr int kMaxQueueRatio = 3;
+/// A timeout is short if its quarter is below this many batch delays.
+constexpr int kShortTimeoutRatio = 8;
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
 constexpr int kMaxPeerOrder = 13;
@@ -35,6 +39,17 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
   probe_time_ =
       now + std::max(get_first_probe_interval() + get_batch_delay(TrafficClass::kSmall) / kProbeMarginDivisor,
                      std::min(gap, max_probe_timeout_));
+  if (has_short_timeout()) [[unlikely]]
+    probe_time_ =
+        std::max(probe_time_,
+                 now + std::min(2 * get_max_wait(), kMaxQueueRatio * get_batch_delay(TrafficClass::kSmall)));
+}
+
+// A chance queue of a busy server takes a noticeable part of such a timeout. If each waiting call sent a
+// probe, that queue would become an overload. So the first probe is late, and two probes carry copies to make
+// up for it.
+bool LossRecovery::has_short_timeout() const {
+  return get_max_wait() < kShortTimeoutRatio * get_batch_delay(TrafficClass::kSmall);
 }
 
 Duration LossRecovery::get_max_probe_interval() const {
@@ -47,6 +62,9 @@ Duration LossRecovery::get_first_probe_interval() const {
 }
 
 void LossRecovery::schedule_probe(TimePoint now, Duration backoff, Duration max_interval) {
+  // A call must survive two losses.
+  if (probe_count_ == 1)
+    max_interval = std::min(max_interval, std::max(get_first_probe_interval(), get_max_wait()));
   const Duration interval =
       std::min(std::max(get_probe_interval(), flows_[TrafficClass::kSmall].get_pacer().add_jitter(backoff)),
                max_interval);
@@ -60,6 +78,7 @@ bool LossRecovery::record_probe() {
   // has waited for a long batch delay cannot spare that round trip.
   const bool has_new_loss = std::exchange(has_loss_since_probe_, false);
   has_had_loss_ |= has_new_loss;
+  if (probe_count_ <= 2 && has_short_timeout()) return true;
   return probe_count_ == 1 && get_probe_interval() == get_probe_timeout() &&
          (has_new_loss || (has_had_loss_ && get_batch_delay(TrafficClass::kSmall) > get_probe_timeout()));
 }

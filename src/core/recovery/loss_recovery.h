@@ -176,6 +176,7 @@ class LossRecovery {
   void record_reordering(Duration lag);
   Duration get_probe_interval() const { return std::min(get_probe_timeout(), get_max_probe_interval()); }
   Duration get_first_probe_interval() const;
+  bool has_short_timeout() const;
   void retire_packet(const PacketVerdict& verdict);
   void retire_bulk_run(std::size_t packet_count);
   void record_delivery(const SentPacket& packet, double lost_fraction);
