@@ -87,6 +87,21 @@ TEST_F(DownServerTest, ServerIsUpWithItsNextPacket) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(DownServerTest, PacketThatAcksNothingNewRestartsTheTimeout) {
+  open_session(first.get_address(), {.slot_count = 2});
+  start_deferred_call("", {.timeout = 10s});
+  drop_filter = [this](const RecordedDatagram& datagram) {
+    return datagram.destination == first.get_address();
+  };
+  submit_call(kEcho, "transmitted", {.timeout = 10s});
+  simulation.run_for(200ms);
+  const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 10s});
+  deferred_calls.back().respond(as_bytes(""));
+  simulation.run_for(240ms);
+  EXPECT_THAT(call.completions, IsEmpty());
+  EXPECT_THAT(wait_for_completion(call), match_down_server());
+}
+
 TEST_F(DownServerTest, LoopThatRepeatsRefusedCallsSeesTheServerReturn) {
   pause_until_down();
   simulation.schedule_task(1s, [this] { first.resume(); });

@@ -386,7 +386,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   }
   if (liveness_.is_silent()) {
     link_->exchange.get_delays().record_silence();
-    if (liveness_.has_timed_out() && !liveness_.has_skipped_probe()) detect_down_server(now);
+    if (liveness_.is_server_down()) detect_down_server(now);
     if (state_ != State::kClosing) handle_silence(now);
   }
   const bool copies_frames = liveness_.record_probe();

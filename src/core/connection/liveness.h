@@ -42,6 +42,7 @@ class Liveness {
   /// Follows LossRecovery::handle_ack of each authentic data datagram.
   void record_datagram() {
     reset_error_ = nullptr;
+    answered_silence_ = recovery_->get_silence_duration();
     backoff_.set_silent(is_silent());
   }
   /// Precedes record_datagram if its ack names a later packet. That spent `ack_delay` in the server.
@@ -71,6 +72,11 @@ class Liveness {
   bool is_close_timed_out() const;
   /// True if the server has been silent for failure_timeout, despite probes.
   bool has_timed_out() const { return is_silent_for(get_failure_timeout()); }
+  /// As has_timed_out, and no packet has arrived in that time either, even one that acks nothing new.
+  /// After a skipped probe, the verdict waits for the next.
+  bool is_server_down() const {
+    return !has_skipped_probe_ && is_silent_for(answered_silence_ + get_failure_timeout());
+  }
   /// True from half of that time on. A route search then starts, so that its answers are there in time.
   bool is_suspect() const { return is_silent_for(get_failure_timeout() / 2); }
 
@@ -88,8 +94,6 @@ class Liveness {
     has_skipped_probe_ = true;
     schedule_probe(now);
   }
-  /// True if the latest probe timeout sent nothing.
-  bool has_skipped_probe() const { return has_skipped_probe_; }
   /// A probe leaves. Returns true if it should copy unanswered frames.
   bool record_probe();
   /// Follows each probe timeout.
@@ -119,6 +123,8 @@ class Liveness {
   LossRecovery* recovery_ = nullptr;
   ProbeBackoff backoff_;
   Duration max_hello_interval_ = Duration::max();
+  /// The silence duration at the latest packet of the server.
+  Duration answered_silence_{};
   /// Half of the server's idle timeout.
   Duration validity_period_{};
   /// Set from a valid RESET until the server sends data again.
