@@ -41,6 +41,10 @@ The bursts are 50 transfers on a path of 20 ms, of which 14 fit.
 - **The server cannot tell that its link is full.** Eight feasible requests on the long path grew by under 10% in one sample while the link was idle, and on 3 of 16 seeds a pause failed some of them.
   The client knows whether it sees a queue, so it decides. The burst of requests now finishes 8 or 9 on 14 of those seeds, and 7 on the others.
 - **A connection that was late once starved** beside eight feasible ones, because each refusal renewed its limit. Renewal now needs a majority of late connections, and a pause alone no longer counts as late.
+- **An idle link has no measured capacity.** Its throughput fell to the light load, and pending deferred calls then got a late connection refused; a simulated shard showed it on 1 of 1,500 seeds.
+  Nothing is refused after a sample that was three quarters idle. Admitting whenever the backlog had just been empty let synchronized clients all return at once.
+- **The client's hold of new calls behind its pulls could go** once clients stated the response size, because the server then refuses a lone client's responses too.
+  That case kept 436 calls/s either way, and 40 clients with a timeout of 100 ms 580 instead of 535.
 - **A success of the connection ends its backoff.** Without that, 40 connections with a timeout of 100 ms kept 430 calls/s of 960, against a limit of 480.
 
 `crpc-simulate-control transfer-load`, seeds 1 to 40: the mean goodput rose from 89% to 95%, and the worst from 79% to 82%.
@@ -49,7 +53,8 @@ The bursts are 50 transfers on a path of 20 ms, of which 14 fit.
 
 | Deleted | Effect |
 |---|---|
-| The hold of new calls behind a backlog of pulls | A lone client with responses of 64 KiB and a timeout of 100 ms kept 223 calls/s, against a limit of 250 |
+| The exemption of a lone client's requests | 10 calls of a high priority failed beside an overload of a low one, against a limit of 7 |
+| Sending a request that is pushed only for its allowance ahead of a higher priority | Its p99 rose from under 5 to 30 ms |
 | The socket's exemption of methods with long responses | On 2 of 5 seeds, 8 of 10 transfers finished beside an overload of small calls |
 | Counting a refusal for memory as late | Each wave of 50 clients that found memory repeated the overload: 6 to 9 calls/s instead of 14 |
 | Half of the sample's duration | A feasible load of requests was paused during its slow start, on 10 of 10 seeds |
@@ -62,5 +67,6 @@ Responses within their allowance were never counted as progress. They left the b
 
 ## Open
 
-Four clients of a handler of 1 ms get about 590 responses of 300 KB per second, and 234 before. The test needs 850. The cause is not traced; one suspect is that a saturated thread
-[gives its transfers](transfer-time-share.md) at most 250 MB/s.
+Four clients of a handler of 1 ms still lose about a third of their goodput with responses of 60 KB. The cause is not traced.
+
+The core did not get shorter. The rates per connection and the client's paused state take about 130 lines more than the deleted rules did.

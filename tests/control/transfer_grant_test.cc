@@ -82,6 +82,25 @@ TEST(LimitedConnection, RegainsItsShareOfAFeasibleLoad) {
   EXPECT_EQ(star.count_failures(), 0);
 }
 
+// The measured throughput is that of the light load, and four handlers at a time are pending.
+TEST(LimitedConnection, IsNotRefusedOnAnIdleLink) {
+  Star star;
+  star.server = &star.simulation.add_server([](Endpoint& endpoint) {
+    endpoint.register_method(
+        kSizedMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 400ms, std::move(call)); });
+  });
+  CallStream& stream = star.add_client({32, kGrantMessageBytes});
+  stream.start_bursts(star.last_client->get_endpoint(), 1, 100ms);
+  star.simulation.run_for(1050ms);
+  star.last_client->pause();
+  star.simulation.run_for(1s);
+  star.last_client->resume();
+  star.simulation.run_for(100ms);
+  ASSERT_GT(star.count_failures(), 0);
+  EXPECT_GT(star.measure_goodput(500ms, 2s), 9);
+  EXPECT_EQ(star.count_failures(), 0);
+}
+
 // The link carries 14 of the 50 requests within their timeout, and the measured one has the last deadline.
 TEST(ControlTransfer, IsNotPausedOnAnOverloadedLink) {
   const auto count_successes = [](MethodId method) {

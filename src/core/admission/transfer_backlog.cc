@@ -33,7 +33,7 @@ bool TransferBacklog::admit_transfer(const NewTransfer& transfer, TimePoint now)
   const std::lock_guard lock(mutex_);
   advance_time(now);
   const auto position = flows_.find(transfer.connection_id);
-  if (position == flows_.end() || now >= position->second.limit_end_time) return true;
+  if (is_mostly_idle_ || position == flows_.end() || now >= position->second.limit_end_time) return true;
   Flow& flow = position->second;
   if (transfer.is_shed_by_client && flow.transfer_count == entries_.size()) return true;
   const std::size_t backlog_bytes =
@@ -124,10 +124,13 @@ void TransferBacklog::erase_entry(EntryMap::iterator position) {
 }
 
 void TransferBacklog::advance_time(TimePoint now) {
+  if (entries_.empty()) idle_duration_ += now - update_time_;
+  update_time_ = now;
   while (!entries_.empty() && entries_.begin()->first.first <= now) erase_entry(entries_.begin());
   const Duration duration = now - sample_start_time_;
   if (duration < median_timeout_ / kSamplesPerTimeout) return;
   sample_start_time_ = now;
+  is_mostly_idle_ = std::exchange(idle_duration_, {}) > duration * 3 / 4;
   const double sample = compute_byte_rate(std::exchange(sample_bytes_, 0), duration);
   const bool is_in_slow_start = sample >= 2 * throughput_;
   // It falls slowly, because pauses and refusals cause a dip while the remaining congestion windows grow.

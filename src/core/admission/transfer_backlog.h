@@ -30,7 +30,7 @@ class TransferBacklog {
     /// Of admitted transfers that have not started yet.
     std::size_t pending_bytes;
     Duration time_remaining;
-    /// Its client sheds it if no other connection uses the link.
+    /// True for a request: a client that has the link to itself sheds its own queue, by priority.
     bool is_shed_by_client;
   };
 
@@ -83,7 +83,11 @@ class TransferBacklog {
   EntryMap entries_;
   std::map<std::uint64_t, Flow> flows_;
   Duration median_timeout_ = std::chrono::seconds(1);
+  TimePoint update_time_;
   TimePoint sample_start_time_;
+  Duration idle_duration_{};
+  /// In the latest sample, whose throughput then says nothing about the link.
+  bool is_mostly_idle_ = false;
   std::size_t sample_bytes_ = 0;
   double throughput_ = 0;
   double granted_rate_ = 0;

@@ -320,23 +320,14 @@ void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_byte
     };
     write_transfer(builder, *std::min_element(transfers_.begin(), transfers_.end(), is_older), pull_budget);
   }
-  // A request far shorter than its response would leave early, and its call would time out behind the pulls.
-  const bool has_pull_backlog = get_demand().is_pull;
-  const auto serve_call = [&](DetachedCall& call) {
-    const bool must_wait =
-        has_pull_backlog && is_unsent(call) &&
-        call.session->queue_monitor.is_overloaded(call.deadline - call.submit_time, builder.get_time()) &&
-        get_allowance_bytes(call) / 2 > call.request_bytes;
-    return must_wait || write_transfer(builder, call, pull_budget);
-  };
   const int long_rank = transfers_.front().transfer->rank & ~1;
   if (overtaking_bytes_ > kMaxOvertakingBytes && transfers_.back().transfer->rank <= long_rank) {
     for (DetachedCall& call : transfers_) {
-      if (call.transfer->rank == long_rank && !serve_call(call)) break;
+      if (call.transfer->rank == long_rank && !write_transfer(builder, call, pull_budget)) break;
     }
   }
   for (DetachedCall& call : transfers_) {
-    if (!serve_call(call)) break;
+    if (!write_transfer(builder, call, pull_budget)) break;
   }
 }
 

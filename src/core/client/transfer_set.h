@@ -82,9 +82,7 @@ class TransferSet {
   };
   /// Describes the transfer that write_frames would serve first.
   Demand get_demand() const;
-  /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`. A call of an overloaded
-  /// session waits unsent behind pulls if its predicted response is over twice its request, so it can still
-  /// be shed.
+  /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`.
   void write_frames(PacketBuilder& builder, std::size_t max_pull_bytes);
 
   /// Returns when run_timers next has work.

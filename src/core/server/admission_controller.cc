@@ -63,11 +63,9 @@ RefusalReason AdmissionController::check_link(const ServerConnection& connection
          std::chrono::duration_cast<Duration>(fraction * time_remaining), is_shed_by_client},
         now_);
   };
-  // A client does not foresee a long or a deferred response.
-  const bool is_foreseen = response_bytes <= kMaxShortTransferBytes && method.deferred_call_count == 0;
   return admit_message(shared_state_.pushes, request_bytes, 0, true) &&
                  admit_message(shared_state_.pulls, response_bytes,
-                               method.deferred_call_count * response_bytes, is_foreseen)
+                               method.deferred_call_count * response_bytes, false)
              ? RefusalReason::kNone
              : RefusalReason::kTransferBacklog;
 }
