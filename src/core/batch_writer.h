@@ -26,6 +26,9 @@ class BatchWriter {
   void begin_datagram();
   /// Seals the batch and returns get_datagram_suffix of its last datagram.
   std::uint64_t end_batch(TimePoint now);
+  /// As end_batch, and then sends the same plaintext again under new packet numbers. That is a separate GSO
+  /// batch, because a queue may drop one whole.
+  void end_batch_twice(TimePoint now);
   void discard_batch() { channel_ = nullptr; }
 
   bool has_datagram_capacity() const { return datagram_count_ < max_datagram_count_; }
@@ -69,6 +72,8 @@ class BatchWriter {
   };
 
   void open_datagram(std::byte* start);
+  /// As end_batch, but the batch stays open.
+  std::uint64_t seal_batch();
   /// Sets `batch.bytes` to new space of `byte_count` bytes, and returns its start.
   std::byte* queue_batch(OutgoingBatch batch, std::size_t byte_count);
 

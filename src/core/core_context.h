@@ -10,7 +10,8 @@
 #include "core/congestion/link_meter.h"
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
-#include "core/recovery/fan_out_detector.h"
+#include "core/recovery/burst_tracker.h"
+#include "core/recovery/parity_decoder.h"
 #include "core/server/security_reporter.h"
 #include "crpc/options.h"
 #include "crypto/key_ring.h"
@@ -99,7 +100,8 @@ class CoreContext {
   /// Of the responses that the endpoint pulls, and of the transfers that it serves.
   BulkDelayController client_bulk_delay;
   BulkDelayController server_bulk_delay;
-  FanOutDetector fan_out;
+  BurstTracker bursts;
+  ParityDecoder parity;
   DatagramSink& sink;
   SourcePortPool source_ports;
   PathErrorLog path_errors;

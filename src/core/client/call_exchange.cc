@@ -79,6 +79,7 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
   const bool was_deferred = call.is_deferred();
   const bool had_added_slot = call.adds_slot();
   call.state = state;
+  if (call.is_deferred() != was_deferred) context_.bursts.count_deferred_call(!was_deferred);
   if (call.is_deferred() == was_deferred && call.adds_slot() == had_added_slot) return;
   SlotUsage& usage = calls_.get_usage(call);
   if (call.counted_bytes > 0) usage.deferred_large_count += int{call.is_deferred()} - int{was_deferred};
@@ -672,9 +673,8 @@ void CallExchange::write_probe_frames(PacketBuilder& builder) {
 }
 
 bool CallExchange::try_acquire_copy_credit(Call& call) {
-  if (call.state != CallState::kRequested || call.has_copy_credit ||
-      calls_.count_free_shared_credits(call) == 0)
-    return false;
+  if (call.state != CallState::kRequested) return false;
+  if (call.has_copy_credit || calls_.count_free_shared_credits(call) == 0) return call.has_copy_credit;
   call.has_copy_credit = true;
   ++calls_.get_usage(call).shared_credit_count;
   ++context_.statistics.shared_credits_in_use;

@@ -153,6 +153,7 @@ class CallExchange {
   /// Writes copies of the unanswered requests among `sequences`. Each takes a shared credit of
   /// its session, and is omitted if none is free.
   void write_request_copies(PacketBuilder& builder, Range sequences);
+  void expedite_poll() { poller_.expedite_poll(); }
   /// Returns when a frame other than a new request must leave.
   TimePoint get_flush_time() const {
     if (!lost_requests_.empty()) return TimePoint{};
@@ -221,7 +222,7 @@ class CallExchange {
     release_copy_credit(call);
     queues_.release_slot(call, calls_.get_usage(call));
   }
-  /// Returns false if the request of `call` is not to be copied.
+  /// Returns false if the request of `call` is not to be copied. Its retransmissions share one credit.
   bool try_acquire_copy_credit(Call& call);
   void release_copy_credit(Call& call) {
     if (!call.has_copy_credit) [[likely]]

@@ -340,8 +340,8 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
     liveness_.record_keepalive();
     link_->send_probe(false, now);
   } else {
-    if (now >= link_->scheduler.get_copy_time()) link_->scheduler.send_deferred_copies(now);
     link_->scheduler.send_due_small_batch(is_validated(now), now);
+    if (receive_horizon >= link_->scheduler.get_copy_time()) link_->scheduler.send_copies(now);
   }
 }
 

@@ -65,7 +65,10 @@ inline void ConnectionLink::handle_ack(const AckHeader& ack, std::uint64_t packe
   liveness_.record_datagram();
   DelayRecorder& delays = exchange.get_delays();
   delays.begin_datagram(arrival_time, now, has_gap);
-  if (ack_delay && !is_reordered) delays.record_network_rtt(arrival_time - send_time - *ack_delay);
+  if (!ack_delay || is_reordered) return;
+  const Duration network_rtt = arrival_time - send_time - *ack_delay;
+  delays.record_network_rtt(network_rtt);
+  scheduler.record_burst_lag(send_time, network_rtt, hold_duration, now);
 }
 
 std::optional<ConnectionLink::Reply> ConnectionLink::handle_datagram(const DataHeader& header,

@@ -41,7 +41,7 @@ bool OutcomePoller::write_frame(PacketBuilder& builder, std::uint64_t highest_re
     if (!builder.write_frame<PollFrame>(is_timer_due_ ? kMaxPacketNumber : round_packet_number_))
       return false;
     builder.record_item(SentItem::Kind::kPoll, 0, {});
-    has_missing_reply_ = has_more_outcomes_ = false;
+    has_missing_reply_ = has_more_outcomes_ = is_expedited_ = false;
     poll_time_ = builder.get_time();
   }
   is_timer_due_ = false;

@@ -17,7 +17,9 @@ class OutcomePoller {
 
   /// `call` enters CallState::kPending.
   void add_call(DetachedCall& call, TimePoint now);
-  void remove_call() { --pending_count_; }
+  void remove_call() { is_expedited_ &= --pending_count_ > 0; }
+  /// A caller awaits the next outcomes as part of a burst on a lossy path, so the timer's margin is shorter.
+  void expedite_poll() { is_expedited_ = true; }
   /// `call` was pending at some time.
   void record_outcome(const DetachedCall& call, TimePoint now);
   /// The server's packet numbers have a gap.
@@ -30,7 +32,9 @@ class OutcomePoller {
   /// Returns when run_timer next has work.
   TimePoint get_timer_time(Duration probe_timeout) const {
     if (pending_count_ == 0 || is_timer_due_) return TimePoint::max();
-    return std::max(change_time_ + handler_time_ * 3 / 2, poll_time_ + get_backoff()) + probe_timeout;
+    const Duration margin = is_expedited_ ? probe_timeout / kExpeditedMarginDivisor : probe_timeout;
+    return std::max(change_time_ + handler_time_ * 3 / 2 + margin,
+                    poll_time_ + get_backoff() + probe_timeout);
   }
   void run_timer(TimePoint receive_horizon, Duration probe_timeout) {
     is_timer_due_ |= receive_horizon >= get_timer_time(probe_timeout);
@@ -53,6 +57,7 @@ class OutcomePoller {
 
  private:
   static constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
+  static constexpr int kExpeditedMarginDivisor = 8;
   /// A gap shortens the backoff but does not skip it: behind a very short queue, the reply to a POLL can
   /// displace a pulled fragment, and so cause the next gap.
   static constexpr int kGapBackoffDivisor = 16;
@@ -67,6 +72,7 @@ class OutcomePoller {
   bool has_more_outcomes_ = false;
   bool has_missing_reply_ = false;
   bool is_timer_due_ = false;
+  bool is_expedited_ = false;
   /// When a call last entered or left kPending.
   TimePoint change_time_;
   TimePoint poll_time_;

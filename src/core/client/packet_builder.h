@@ -50,6 +50,15 @@ class PacketBuilder {
       begin_packet();
   }
 
+  /// Starts a new datagram. False if the batch or the window is full.
+  bool begin_packet() {
+    if (get_cost_bytes() >= window_bytes_ || !writer_.has_datagram_capacity()) return false;
+    end_packet(true);
+    writer_.begin_datagram();
+    write_header();
+    return true;
+  }
+
   /// Writes a frame without payload. False if there is no room.
   template <class Frame, class... Fields>
   bool write_frame(const Fields&... fields) {
@@ -91,19 +100,14 @@ class PacketBuilder {
     recovery_.record_suffix(writer_.end_batch(now_));
   }
   /// As send_batch, but discards a batch without frames.
-  void send_frames() { is_empty() ? writer_.discard_batch() : send_batch(); }
+  void send_frames() {
+    is_empty() && writer_.get_datagram_count() == 1 ? writer_.discard_batch() : send_batch();
+  }
 
  private:
   /// A packet costs the larger of its size and the expected size of its answers. An empty probe is free.
   std::size_t get_cost_bytes() const {
     return is_empty() ? 0 : std::max(writer_.get_used_bytes(), answer_bytes_);
-  }
-  bool begin_packet() {
-    if (get_cost_bytes() >= window_bytes_ || !writer_.has_datagram_capacity()) return false;
-    end_packet(true);
-    writer_.begin_datagram();
-    write_header();
-    return true;
   }
   void write_header() { new (writer_.append_bytes(sizeof(ClientHeader))) ClientHeader(header_); }
   void end_packet(bool is_in_gso_batch) {

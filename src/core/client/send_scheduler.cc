@@ -14,12 +14,12 @@ constexpr int kMaxCollectionScore = 16;
 constexpr std::size_t kMinBulkBatchBytes = 44000;
 /// Below this, a second batch costs more than its overlap saves (journal/client-runtime.md).
 constexpr std::size_t kMinSplitBytes = 6000;
-/// On a shorter path, the second exchange for redundant requests costs more time than retransmissions do.
-constexpr Duration kMinRedundancyRtt = 3 * kMinCollectionDuration;
-/// Copies wait for the reordering window, up to this part of the base round trip.
-constexpr int kMaxCopyDelayDivisor = 6;
-/// One connection's copies delay the rest of a fan-out by about this much, so they must save more.
-constexpr Duration kCopyBatchCost = std::chrono::microseconds(5);
+/// The expected losses per burst that are left to retransmission. Each costs a little over a round trip.
+constexpr double kMaxUncoveredLosses = 0.1;
+/// Of both directions together. Heavier loss is probably an overflow, which copies would worsen.
+constexpr double kMaxCopiedLossRate = 0.06;
+/// A batch gets parity below this network lag, as a part of the base round trip.
+constexpr int kMaxNetworkLagDivisor = 16;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
 
 }  // namespace
@@ -165,6 +165,9 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   }
   builder.set_paced_time(std::max(get_batch_end_time(), get_small_pacer().get_departure_time()));
   exchange_.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0);
+  // The difference includes the calls that were shed.
+  if (unsent_count > exchange_.get_unsent_count() && !builder.is_empty())
+    schedule_copies(builder, unsent_count - exchange_.get_unsent_count());
   builder.send_frames();
   // If every call was shed, no packet has left, and no ack will come.
   if (has_new_calls && channel_.next_packet_number > first_packet_number)
@@ -172,67 +175,60 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   if (now >= last_batch_time_ + batch_delay_) truncated_batch_count_ = 0;
   truncated_batch_count_ = exchange_.get_unsent_count() > 0 ? truncated_batch_count_ + 1 : 0;
   last_batch_time_ = now;
-  redundancy_.record_batch(
-      unsent_count - exchange_.get_unsent_count(),
-      std::max<std::size_t>(channel_.next_packet_number - first_packet_number,
-                            builder.get_batch_answer_bytes() / channel_.get_reply_datagram_bytes()));
-  if (has_new_calls && exchange_.get_unsent_count() == 0) send_redundant_requests(now);
 }
 
-void SendScheduler::send_redundant_requests(TimePoint now) {
-  const double loss_rate = recovery_.get_round_trip_loss_rate();
-  const std::size_t fan_out_count = select_fan_out_copies(loss_rate);
-  const std::size_t own_count = redundancy_.end_burst(exchange_.get_call_count(), loss_rate);
-  if (own_count + fan_out_count == 0 || !has_spare_capacity()) [[likely]]
-    return;
-  const std::uint64_t end = exchange_.get_next_sequence();
-  const Range sequences{end - std::max(own_count, fan_out_count), end};
-  // Copies that overtook the many datagrams of this connection would delay them in the queues of both hosts.
-  const Duration delay =
-      std::min(recovery_.get_reorder_window(), recovery_.get_rtt().get_base_rtt() / kMaxCopyDelayDivisor);
-  if (deferred_copies_.time != TimePoint::max()) {
-    deferred_copies_.sequences.end = end;
-  } else if (own_count > 0 && delay > Duration::zero()) {
-    deferred_copies_ = {now + delay, sequences};
-  } else {
-    send_request_copies(sequences, now);
-  }
-}
+void SendScheduler::schedule_copies(PacketBuilder& builder, std::size_t call_count) {
+  const TimePoint now = builder.get_time();
+  BurstTracker& bursts = context_.bursts;
+  const std::size_t burst_count = bursts.record_sent_calls(context_.statistics.slots_in_use, call_count, now);
+  const double own_loss_rate = recovery_.get_round_trip_loss_rate();
+  if (burst_count <= 1 || own_loss_rate > kMaxCopiedLossRate || !has_spare_capacity()) return;
+  const bool is_first_batch = burst_.start_time != bursts.get_start_time();
+  burst_.start_time = bursts.get_start_time();
+  burst_.last_send_time = now;
 
-std::size_t SendScheduler::select_fan_out_copies(double loss_rate) {
-  const std::size_t sent_count = redundancy_.get_sent_call_count();
-  FanOutDetector& fan_out = context_.fan_out;
-  const std::size_t burst_count = fan_out.record_sent_calls(context_.statistics.slots_in_use, sent_count);
-  if (burst_count <= exchange_.get_call_count() || loss_rate > BurstRedundancy::kMaxLossRate) [[likely]]
-    return 0;
-  if (fan_out.estimate_loss_rate(loss_rate, recovery_.get_unsampled_fraction()) == 0) return 0;
-  // The other connections are taken to need as many datagrams per call.
-  const double expected_losses =
-      fan_out.get_mean_loss_rate() * static_cast<double>(redundancy_.get_datagram_count());
-  const bool is_burst_lossy = expected_losses * static_cast<double>(burst_count) >
-                              BurstRedundancy::kMaxUncoveredLosses * static_cast<double>(sent_count);
-  return is_burst_lossy && expected_losses * recovery_.get_rtt().get_base_rtt() >= kCopyBatchCost ? sent_count
-                                                                                                  : 0;
-}
+  // The other batches of the burst are taken to need as many datagrams per call.
+  const std::size_t datagram_count =
+      std::max(builder.get_writer().get_datagram_count(),
+               builder.get_batch_answer_bytes() / channel_.get_reply_datagram_bytes());
+  const double losses_per_call =
+      std::max(bursts.pool_loss_rate(own_loss_rate, recovery_.get_unsampled_fraction()),
+               2 * context_.parity.get_loss_rate()) *
+      static_cast<double>(datagram_count) / static_cast<double>(call_count);
+  if (losses_per_call * static_cast<double>(burst_count) <= kMaxUncoveredLosses) return;
+  exchange_.expedite_poll();
+  Range sequences{exchange_.get_requests().get_next_unsent() - call_count,
+                  exchange_.get_requests().get_next_unsent()};
+  // Within one connection, later datagrams reveal the loss of the first ones without a timer.
+  if (is_first_batch && burst_count <= exchange_.get_call_count())
+    sequences.begin += static_cast<std::size_t>(kMaxUncoveredLosses / losses_per_call);
+  if (is_first_batch || burst_.copy_time == TimePoint::max()) burst_.copied_sequences = sequences;
+  burst_.copied_sequences.end = sequences.end;
 
-// While the round trip is under twice its base, the burst occupies the link and both hosts for less time than
-// they are idle afterwards, so the copies do not delay the next burst.
-bool SendScheduler::has_spare_capacity() const {
+  // Parity needs room on the link. A request is copied only once it is overdue.
   const RttEstimator& rtt = recovery_.get_rtt();
-  return get_small_pacer().get_free_window() > 0 && !flows_[TrafficClass::kSmall].is_congested() &&
-         batch_delay_ == Duration::zero() && client_batch_delay_ == Duration::zero() &&
-         rtt.get_base_rtt() >= kMinRedundancyRtt && rtt.get_smoothed_rtt() <= 2 * rtt.get_base_rtt();
+  burst_.copy_time = now + (2 * rtt.get_smoothed_rtt() + rtt.get_probe_timeout()) / 3;
+  if (bursts.get_mean_lag().network < rtt.get_base_rtt() / kMaxNetworkLagDivisor)
+    channel_.parity_batch_count = 1;
 }
 
-void SendScheduler::send_deferred_copies(TimePoint now) {
-  const Range sequences = std::exchange(deferred_copies_, {}).sequences;
-  if (has_spare_capacity()) send_request_copies(sequences, now);
+void SendScheduler::record_burst_lag(TimePoint send_time, Duration network_rtt, Duration hold_duration,
+                                     TimePoint now) {
+  if (send_time < burst_.start_time || send_time > burst_.last_send_time) return;
+  context_.bursts.record_lag({.host = now - burst_.start_time - network_rtt - hold_duration,
+                              .network = network_rtt - recovery_.get_rtt().get_base_rtt()});
 }
 
-void SendScheduler::send_request_copies(Range sequences, TimePoint now) {
-  // A separate GSO batch, because a queue may drop one whole.
+bool SendScheduler::has_spare_capacity() const {
+  return !flows_[TrafficClass::kSmall].is_congested() && batch_delay_ == Duration::zero() &&
+         client_batch_delay_ == Duration::zero();
+}
+
+void SendScheduler::send_copies(TimePoint now) {
+  burst_.copy_time = TimePoint::max();
+  if (!has_spare_capacity() || get_small_pacer().get_free_window() == 0) return;
   PacketBuilder builder = make_builder(TrafficClass::kSmall, get_small_pacer().get_free_window(), now);
-  exchange_.write_request_copies(builder, sequences);
+  exchange_.write_request_copies(builder, burst_.copied_sequences);
   builder.send_frames();
 }
 
@@ -283,8 +279,8 @@ void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
 
 // The class of a queued call is not known yet. Beside a transfer it is taken to be another one.
 void SendScheduler::detect_idle_flows() {
-  redundancy_.record_call_count(exchange_.get_call_count());
-  context_.fan_out.record_call_count(context_.statistics.slots_in_use);
+  if (exchange_.get_call_count() == 0) burst_.copy_time = TimePoint::max();
+  context_.bursts.record_call_count(context_.statistics.slots_in_use);
   const std::size_t transfer_count = exchange_.get_transfers().count_calls();
   // While admission is paused, the queued calls do not wait for this flow.
   if (exchange_.get_call_count() == transfer_count &&

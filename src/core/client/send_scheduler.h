@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/client/burst_redundancy.h"
 #include "core/client/call_exchange.h"
 #include "core/path/mtu_discovery.h"
 
@@ -25,6 +24,8 @@ class SendScheduler {
         mtu_(mtu) {}
 
   void handle_ack(const AckHeader& ack, TimePoint arrival_time, Duration hold_duration);
+  /// A new ack of a packet that left at `send_time` is handled at `now`.
+  void record_burst_lag(TimePoint send_time, Duration network_rtt, Duration hold_duration, TimePoint now);
   /// The server's packet `packet_number` has arrived, after `highest_packet_number`.
   void record_reply(std::uint64_t packet_number, std::uint64_t highest_packet_number);
   /// Follows loss detection. Shortens the ack gap if the next small call has spent half of its timeout.
@@ -42,10 +43,10 @@ class SendScheduler {
   /// Sends that batch if it is due. Returns whether it was.
   bool send_due_small_batch(bool is_validated, TimePoint now);
 
-  /// Returns when send_deferred_copies has work.
-  TimePoint get_copy_time() const { return deferred_copies_.time; }
-  /// Sends the copies that have waited for the reordering window.
-  void send_deferred_copies(TimePoint now);
+  /// Returns when send_copies is due.
+  TimePoint get_copy_time() const { return burst_.copy_time; }
+  /// Sends the unanswered requests of the latest burst a second time.
+  void send_copies(TimePoint now);
 
   /// Returns the earliest time of the next bulk batch.
   TimePoint get_bulk_time() const;
@@ -61,9 +62,12 @@ class SendScheduler {
   TimePoint get_last_batch_time() const { return last_batch_time_; }
 
  private:
-  struct DeferredCopies {
-    TimePoint time = TimePoint::max();
-    Range sequences;
+  /// This connection's part of the endpoint's latest burst.
+  struct Burst {
+    TimePoint start_time;
+    TimePoint last_send_time;
+    TimePoint copy_time = TimePoint::max();
+    Range copied_sequences;
   };
 
   const Pacer& get_small_pacer() const { return flows_.get_pacer(TrafficClass::kSmall); }
@@ -77,12 +81,9 @@ class SendScheduler {
   bool is_batch_complete() const;
   std::size_t compute_batch_call_limit() const;
   void send_small_batch(bool is_validated, TimePoint now);
-  /// Sends the last requests of a burst a second time, if the path is lossy and has capacity to spare.
-  void send_redundant_requests(TimePoint now);
-  /// Returns how many of the latest calls need a copy as part of a burst to several servers. Precedes
-  /// BurstRedundancy::end_burst.
-  std::size_t select_fan_out_copies(double loss_rate);
-  void send_request_copies(Range sequences, TimePoint now);
+  /// `builder` has `call_count` new calls. Decides whether and when they are sent again as part of a burst.
+  void schedule_copies(PacketBuilder& builder, std::size_t call_count);
+  /// False if the link, the server or the client's thread is known to be busy.
   bool has_spare_capacity() const;
   PacketBuilder begin_batch(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
   /// As begin_batch, but sends no MTU probe first.
@@ -107,8 +108,7 @@ class SendScheduler {
   int collection_score_ = 0;
   /// A busy server or client thread lets no bulk batch leave before this time.
   TimePoint next_bulk_time_;
-  BurstRedundancy redundancy_;
-  DeferredCopies deferred_copies_;
+  Burst burst_;
 };
 
 }  // namespace crpc::detail

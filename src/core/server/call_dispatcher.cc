@@ -156,7 +156,7 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
     const RequestEntry& request = requests.get_entry();
     if (states.empty() || states.front() != SequenceState::kUnseen) {
       ++statistics_.duplicate_requests;
-      replies_.repeat_answer(sequence);
+      replies_.answer_repeated_request(sequence);
       requests.skip_entry();
       continue;
     }

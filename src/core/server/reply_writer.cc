@@ -36,6 +36,7 @@ void ReplyWriter::end_reply() {
 }
 
 void ReplyWriter::send_reply() {
+  const bool has_new_answer = run_ != nullptr && run_type_ != RunType::kRepeatedAnswers;
   for (auto& entries = connection_->side_table.unreported_entries; !entries.empty(); entries.pop_front()) {
     SideEntry& entry = entries.front();
     const AnswerKind kind = entry.request ? AnswerKind::kReceiving : AnswerKind::kPending;
@@ -50,7 +51,14 @@ void ReplyWriter::send_reply() {
   AckQueue* const acks = connection_->find_ack_queue();
   if (acks == nullptr) write_ack_header(ack, now);
   if (acks == nullptr || write_queued_acks(*acks, ack, now)) {
-    writer_.end_batch(now);
+    const std::size_t datagram_count = writer_.get_datagram_count();
+    if (has_new_answer && datagram_count <= connection_->owed_copy_count) [[unlikely]] {
+      connection_->owed_copy_count -= static_cast<std::uint8_t>(datagram_count);
+      writer_.end_batch_twice(now);
+    } else {
+      writer_.end_batch(now);
+    }
+    if (connection_->side_table.count_running_calls() == 0) connection_->owed_copy_count = 0;
     connection_->last_reply_time = now;
   } else {
     writer_.discard_batch();
@@ -230,13 +238,21 @@ void ReplyWriter::write_outcome(SideEntry& entry, bool is_polled) {
   }
 }
 
-void ReplyWriter::repeat_answer(std::uint64_t sequence) {
+void ReplyWriter::answer_repeated_request(std::uint64_t sequence) {
   // A request that is sent twice covers the loss of its answer only if the two answers take two datagrams.
   if (run_ != nullptr && run_type_ == RunType::kNewAnswers && sequence >= run_->first_sequence &&
       make_run_key(RunType::kNewAnswers, sequence) < next_run_key_) {
     end_run();
     begin_datagram();
   }
+  const std::byte* const cursor = writer_.get_cursor();
+  repeat_answer(sequence);
+  const bool is_unanswered =
+      cursor == writer_.get_cursor() && connection_->side_table.count_running_calls() > 0;
+  if (is_unanswered && connection_->owed_copy_count < kMaxBatchDatagrams) ++connection_->owed_copy_count;
+}
+
+void ReplyWriter::repeat_answer(std::uint64_t sequence) {
   if (SideEntry* entry = connection_->side_table.find_entry(sequence)) return write_side_entry(*entry);
   const SequenceState* state = connection_->window.find_state(sequence);
   if (state == nullptr || *state == SequenceState::kUnseen) return;

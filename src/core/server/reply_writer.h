@@ -70,6 +70,8 @@ class ReplyWriter {
   void write_side_entry(SideEntry& entry, bool is_polled = false);
   /// Repeats what the connection records about `sequence`, if anything.
   void repeat_answer(std::uint64_t sequence);
+  /// As repeat_answer. If the call is still running, its answer will leave twice.
+  void answer_repeated_request(std::uint64_t sequence);
   /// `rate` is in bytes per second. Zero pauses the transfer of `sequence`.
   void write_grant(std::uint64_t sequence, double rate) {
     const std::uint8_t rate_code = rate > 0 ? encode_rate(rate * 1e-6) : 0;

@@ -56,6 +56,9 @@ struct ServerConnection : ListHook<ExpiryTag> {
   bool has_valid_key = true;
   /// That packet pushed or pulled a byte range.
   bool is_highest_packet_bulk = false;
+  /// The repeated requests that found their calls running, until no call runs. Each lets one datagram of
+  /// later answers leave twice.
+  std::uint8_t owed_copy_count = 0;
   /// Packets that were received since the latest reply left.
   std::uint16_t unacked_packet_count = 0;
   /// CallParameters::budget of its latest call. A batch is ordered by it before it is decrypted.
