@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/recovery/parity_decoder.h"
 #include "util/prefetch.h"
 
 namespace crpc::detail {
@@ -52,18 +51,14 @@ std::uint64_t BatchWriter::seal_batch() {
   const std::size_t min_size =
       type_ == DatagramType::kClientData ? kMinClientDatagramBytes - overhead_bytes : 0;
   const std::size_t last_index = datagram_count_ - 1;
-  std::size_t last_size = std::max(get_used_bytes(), min_size);
+  const std::size_t last_size = std::max(get_used_bytes(), min_size);
   sizes.back() = static_cast<std::uint16_t>(get_used_bytes());
 
   // Segmentation offload needs equal sizes, so all but the last datagram are padded to the largest.
   const std::size_t common_size =
       std::max<std::size_t>(last_size, *std::max_element(sizes.begin(), sizes.end()));
   const std::size_t segment_size = common_size + overhead_bytes;
-  const bool has_parity = channel_->parity_batch_count > 0 && has_datagram_capacity();
-  if (channel_->parity_batch_count > 0) --channel_->parity_batch_count;
-  if (has_parity) last_size = common_size;
-  const std::size_t data_bytes = last_index * segment_size + last_size + overhead_bytes;
-  const std::size_t batch_bytes = data_bytes + (has_parity ? segment_size : 0);
+  const std::size_t batch_bytes = last_index * segment_size + last_size + overhead_bytes;
   std::byte* const batch = queue_batch(
       {channel_->address, {}, segment_size, channel_->local_address, channel_->uses_gso}, batch_bytes);
 
@@ -83,16 +78,8 @@ std::uint64_t BatchWriter::seal_batch() {
     protector_.seal_packet(channel_->keys, packet_number, get_layout_bytes(*header), {plaintext, size},
                            output + sizeof(DataHeader));
   }
-  if (has_parity) [[unlikely]] {
-    std::byte* const parity = std::copy_n(batch, segment_size, batch + data_bytes) - segment_size;
-    for (std::size_t offset = segment_size; offset < data_bytes; offset += segment_size)
-      add_payload_parity({batch + offset, segment_size}, parity);
-    *parity = static_cast<std::byte>(
-        kParityFlag | (type_ == DatagramType::kServerData ? kServerParityFlag : 0) | last_index);
-    ++statistics_.datagrams_sent;
-  }
   statistics_.datagrams_sent += datagram_count_;
-  return get_datagram_suffix({batch, data_bytes});
+  return get_datagram_suffix({batch, batch_bytes});
 }
 
 void BatchWriter::end_batch_twice(TimePoint now) {

@@ -48,8 +48,6 @@ struct Channel {
   bool uses_gso = true;
   /// ClientHeader::kKeyOfferParityFlag or zero, as in the packet of the latest KeyOfferFrame.
   std::uint8_t key_offer_parity = 0;
-  /// This many more GSO batches end with a parity datagram.
-  std::uint8_t parity_batch_count = 0;
   LocalAddress local_address;
 
   /// Applies the result of the handshake.

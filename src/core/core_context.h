@@ -11,7 +11,6 @@
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
 #include "core/recovery/burst_tracker.h"
-#include "core/recovery/parity_decoder.h"
 #include "core/server/security_reporter.h"
 #include "crpc/options.h"
 #include "crypto/key_ring.h"
@@ -101,7 +100,6 @@ class CoreContext {
   BulkDelayController client_bulk_delay;
   BulkDelayController server_bulk_delay;
   BurstTracker bursts;
-  ParityDecoder parity;
   DatagramSink& sink;
   SourcePortPool source_ports;
   PathErrorLog path_errors;

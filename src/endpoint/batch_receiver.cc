@@ -62,13 +62,7 @@ void BatchReceiver::dispatch_datagram(ByteView datagram, const ReceivedBatch& ba
   // The source ports of outgoing connections must not be a way around a firewall rule for the listen port.
   const bool is_for_server = server_ != nullptr && batch.destination.port == 0;
   const bool is_for_client = client_ != nullptr;
-  if (type == DatagramType::kClientData || type == DatagramType::kServerData)
-    context_.parity.store_datagram(datagram);
-  if (static_cast<std::uint8_t>(type) >= kParityFlag && datagram.size() > sizeof(DataHeader)) [[unlikely]] {
-    if (is_for_server) server_->request_parity(read_layout<DataHeader>(datagram)->connection_id);
-    if (const ByteView restored = context_.parity.restore_datagram(datagram); !restored.empty())
-      dispatch_datagram(restored, batch, queue_delay, now);
-  } else if (type == DatagramType::kClientData && is_for_server) {
+  if (type == DatagramType::kClientData && is_for_server) {
     server_->handle_data(datagram, batch, queue_delay, now);
   } else if (type == DatagramType::kServerData && is_for_client) {
     client_->handle_data(datagram, batch.source, batch.arrival_time, queue_delay, now);

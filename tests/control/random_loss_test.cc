@@ -90,14 +90,12 @@ TEST(RandomLoss, BurstLoopOverManyServersKeepsItsRateUnderLoss) {
   EXPECT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), kMinRateFraction);
 }
 
-// A second exchange with each server would cost more time than the retransmissions do.
-TEST(KnownIssue, FanOutLoopOnAShortPathKeepsItsRateUnderLoss) {
+// A second GSO batch to each server would cost more time than the retransmissions do.
+TEST(RandomLoss, FanOutLoopOnAShortPathKeepsItsRateUnderLoss) {
   const FaultOptions faults{.delay = 100us};
   const double loss_free_goodput = run_call_loop(faults, 0, true, 32).goodput;
   const double goodput = run_call_loop(faults, kStandardLoss.loss, true, 32).goodput;
-  ASSERT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), 0.65);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput / loss_free_goodput, kMinRateFraction) << "rate under loss",
-                          "rate under loss");
+  EXPECT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), kMinRateFraction);
 }
 
 /// Returns the goodput of a loop that awaits one call to each of 32 servers.
@@ -128,15 +126,14 @@ double measure_deferred_fan_out(double loss, Duration delay) {
   return star.measure_goodput(500ms, 2s);
 }
 
-// The copy of a request arrives before its handler has answered, so the outcome is sent only once.
-TEST(KnownIssue, FanOutToDeferredHandlersKeepsItsRateUnderLoss) {
+// The copy of a request arrives before its handler has answered, so the server has no outcome to repeat yet.
+TEST(RandomLoss, FanOutToDeferredHandlersKeepsItsRateUnderLoss) {
   const auto measure_fraction = [](Duration delay) {
     const double goodput = measure_deferred_fan_out(kStandardLoss.loss, delay);
     return Star::record_value("rate_fraction", goodput / measure_deferred_fan_out(0, delay));
   };
   ASSERT_GT(measure_fraction(0s), kMinRateFraction);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_fraction(100us), kMinRateFraction) << "rate under loss",
-                          "rate under loss");
+  EXPECT_GT(measure_fraction(100us), kMinRateFraction);
 }
 
 // Jitter splits the GSO batches, so each copy that overtakes a first transmission delays it by an exchange.
@@ -191,15 +188,14 @@ double measure_shared_fan_out(double loss, int pending_count) {
   return star.measure_goodput(500ms, 2s);
 }
 
-// FanOutDetector ignores a burst that has at most a third of the endpoint's open calls.
-TEST(KnownIssue, FanOutBesidePendingCallsKeepsItsRateUnderLoss) {
+// The burst has under a third of the endpoint's open calls.
+TEST(RandomLoss, FanOutBesidePendingCallsKeepsItsRateUnderLoss) {
   const auto measure_fraction = [](int pending_count) {
     const double goodput = measure_shared_fan_out(kStandardLoss.loss, pending_count);
     return Star::record_value("rate_fraction", goodput / measure_shared_fan_out(0, pending_count));
   };
   ASSERT_GT(measure_fraction(0), kMinRateFraction);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_fraction(80), kMinRateFraction) << "rate under loss",
-                          "rate under loss");
+  EXPECT_GT(measure_fraction(80), kMinRateFraction);
 }
 
 class SaturatedServerUnderLoss : public ControlTest {

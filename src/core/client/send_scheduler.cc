@@ -18,7 +18,9 @@ constexpr std::size_t kMinSplitBytes = 6000;
 constexpr double kMaxUncoveredLosses = 0.1;
 /// Of both directions together. Heavier loss is probably an overflow, which copies would worsen.
 constexpr double kMaxCopiedLossRate = 0.06;
-/// A batch gets parity below this network lag, as a part of the base round trip.
+/// A copy joins the GSO batch of its original above this host lag, and below this network lag, as parts of
+/// the base round trip (journal/fan-out-redundancy.md).
+constexpr int kMinHostLagDivisor = 6;
 constexpr int kMaxNetworkLagDivisor = 16;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
 
@@ -191,10 +193,8 @@ void SendScheduler::schedule_copies(PacketBuilder& builder, std::size_t call_cou
   const std::size_t datagram_count =
       std::max(builder.get_writer().get_datagram_count(),
                builder.get_batch_answer_bytes() / channel_.get_reply_datagram_bytes());
-  const double losses_per_call =
-      std::max(bursts.pool_loss_rate(own_loss_rate, recovery_.get_unsampled_fraction()),
-               2 * context_.parity.get_loss_rate()) *
-      static_cast<double>(datagram_count) / static_cast<double>(call_count);
+  const double losses_per_call = bursts.pool_loss_rate(own_loss_rate, recovery_.get_unsampled_fraction()) *
+                                 static_cast<double>(datagram_count) / static_cast<double>(call_count);
   if (losses_per_call * static_cast<double>(burst_count) <= kMaxUncoveredLosses) return;
   exchange_.expedite_poll();
   Range sequences{exchange_.get_requests().get_next_unsent() - call_count,
@@ -205,11 +205,20 @@ void SendScheduler::schedule_copies(PacketBuilder& builder, std::size_t call_cou
   if (is_first_batch || burst_.copy_time == TimePoint::max()) burst_.copied_sequences = sequences;
   burst_.copied_sequences.end = sequences.end;
 
-  // Parity needs room on the link. A request is copied only once it is overdue.
+  // Copies follow the first transmissions, so they pass each processor and link while that is idle. A burst
+  // that takes as long as the round trip leaves no such time, so only its overdue requests are copied.
   const RttEstimator& rtt = recovery_.get_rtt();
-  burst_.copy_time = now + (2 * rtt.get_smoothed_rtt() + rtt.get_probe_timeout()) / 3;
-  if (bursts.get_mean_lag().network < rtt.get_base_rtt() / kMaxNetworkLagDivisor)
-    channel_.parity_batch_count = 1;
+  const Duration overdue_delay = (2 * rtt.get_smoothed_rtt() + rtt.get_probe_timeout()) / 3;
+  const BurstTracker::Lag lag = bursts.get_mean_lag();
+  const Duration total_lag = lag.host + lag.network;
+  burst_.copy_time = now + (2 * total_lag < rtt.get_smoothed_rtt() ? total_lag : overdue_delay);
+  // The processors have too little idle time for second batches, but the links have room for a datagram.
+  const Duration base_rtt = rtt.get_base_rtt();
+  if (datagram_count == 1 && lag.host < base_rtt && lag.host > base_rtt / kMinHostLagDivisor &&
+      lag.network < base_rtt / kMaxNetworkLagDivisor && builder.begin_packet()) {
+    exchange_.write_request_copies(builder, sequences);
+    burst_.copy_time = now + overdue_delay;
+  }
 }
 
 void SendScheduler::record_burst_lag(TimePoint send_time, Duration network_rtt, Duration hold_duration,

@@ -67,11 +67,6 @@ class ServerEngine {
   std::size_t get_memory_bytes() const { return memory_.get_used_bytes(); }
   Duration get_batch_delay() const { return batch_delay_.get_delay(); }
 
-  /// Covers the ack and the late outcomes of this batch, and the next reply if it precedes its parity.
-  void request_parity(std::uint64_t connection_id) {
-    if (ServerConnection* connection = connections_.find_connection(connection_id))
-      connection->channel.parity_batch_count = 8;
-  }
   void start_drain();
   DrainState get_drain_state() const;
   void handle_key_change() { connections_.handle_key_change(); }
@@ -83,8 +78,7 @@ class ServerEngine {
   std::size_t find_socket(ByteView bytes) const {
     const auto* header = read_layout<DataHeader>(bytes);
     return header == nullptr || header->thread_index == socket_index_ ||
-                   (header->type != DatagramType::kClientData &&
-                    static_cast<std::uint8_t>(header->type) >> 6 != kParityFlag >> 6)
+                   header->type != DatagramType::kClientData
                ? socket_index_
                : header->thread_index % group_->get_socket_count();
   }
