@@ -123,7 +123,7 @@ def measure_burst_loops(drops_batches: bool, benchmark: Benchmark) -> Table:
     unit = "whole GSO batches, in nftables" if drops_batches else "datagrams"
     table = Table(
         f"a loop that awaits each burst of calls of 512 B, at 1% loss of {unit}",
-        [*RATE_COLUMNS, "retransmit_fraction", "error_count"],
+        [*RATE_COLUMNS, "error_count"],
         benchmark.measure_rows(BURST_LOOPS, partial(compare_burst_rates, drops_batches, benchmark)),
     )
     for label in BURST_LOOPS:
