@@ -76,7 +76,29 @@ With 500 senders, failures in virtual time fell from 847 to 79. The slowest call
 
 **Tests.** `Incast.IncastOnASlowLinkTimesNoCallOut` and `SimultaneousStartOnASlowLinkDropsLittle`.
 
-## Still open
+## The start, third attempt
 
-With 16 calls per sender, about 90 calls time out at the start, instead of about 440: `KnownIssue.DeeperIncastOnASlowLinkTimesNoCallOut`. With 1,000 senders, whose calls need 77 ms of their 100, a large part still fails:
-a gap may be at most a quarter of the timeout, and equal shares need 47 ms. The 53% goodput of `incast/64k-10g` does not show in virtual time, which reaches 98.6%; it was not examined again.
+With 16 calls per sender, 36 to 235 calls still timed out. In the first 40 ms the earliest senders had most of the link, and set the mean rate that the others followed. From 50 ms on, the shortened gaps of all late calls overflowed the queue again.
+
+1. A late call waits for a quarter of its time remaining instead of an eighth.
+2. In its first eight cwnd-limited rounds, a lossy sender takes the share that the client count implies, down to half of the mean. It moves to that share in one step from either side, and loss cuts it no further.
+   This applies only if an equal share needs gaps of over a sixteenth of the timeout.
+
+| Virtual time, 24 seeds | Timeouts with 16 calls per sender | Seeds that fail `FirstWaveOnASlowLinkTimesNoCallOut` |
+|---|---|---|
+| Before | 36 to 235 | 5 |
+| 1 alone | 25 to 106 | 0 |
+| 2 alone, for 16 rounds | 2 to 96 | 12 |
+| Both, for 16 rounds | 0 | 0 |
+
+The second change is the rule that was removed above. It no longer fails feasible waves, because it cuts less, slow senders recover in one step, and late calls have a way out.
+
+**Failed attempts.** Without the condition on the timeout, the repeated waves at 1 Gbit/s ended late on most seeds. A full step to the mean for every flow with an ack gap tripled the `unknown` outcomes of an overload of withheld responses.
+Sixteen rounds still raised them from at most 0.9% to 1.3%. Eight leave at most 0.8%, and no timeout on eight seeds; five leave up to two timeouts.
+
+**Test.** `Incast.DeeperIncastOnASlowLinkTimesNoCallOut`.
+
+## Limits
+
+With 1,000 senders, whose calls need 77 ms of their 100, a gap may be at most a quarter of the timeout, and equal shares need 47 ms. A large part of those calls failed, and that was not measured again.
+The 53% goodput of `incast/64k-10g` does not show in virtual time, which reaches 98.6%; it was not examined again.

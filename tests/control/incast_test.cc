@@ -37,6 +37,14 @@ TEST(Incast, IncastOnASlowLinkTimesNoCallOut) {
   EXPECT_EQ(star.count_failures(), 0);
 }
 
+// All outstanding calls together need 47 ms of the link.
+TEST(Incast, DeeperIncastOnASlowLinkTimesNoCallOut) {
+  Star star(true, 1);
+  star.start_simultaneous_clients(250e6, 16);
+  ASSERT_GT(star.measure_goodput(0s, 500ms), 80'000);
+  EXPECT_EQ(star.count_failures(), 0);
+}
+
 // The link carries about two thirds of the calls, so every sender has late ones.
 TEST(Incast, OverloadOfASlowLinkLeavesFewCallsUnknown) {
   Star star(true, 1);

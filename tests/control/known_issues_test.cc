@@ -9,15 +9,6 @@
 namespace crpc::testing {
 namespace {
 
-// All outstanding calls together need 47 ms of the link.
-TEST(KnownIssue, DeeperIncastOnASlowLinkTimesNoCallOut) {
-  Star star(true, 1);
-  star.start_simultaneous_clients(250e6, 16);
-  ASSERT_GT(star.measure_goodput(0s, 500ms), 80'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "the senders overflow the queue",
-                          "the senders overflow the queue");
-}
-
 // At 90% load, a queue that arises by chance becomes an overload.
 TEST(KnownIssue, TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity) {
   const auto compute_failure_fraction = [](Duration timeout) {

@@ -22,7 +22,8 @@ constexpr double kMinCrossTrafficDelay = 1000;
 constexpr double kMaxPeakRateFraction = 0.5;
 constexpr double kTargetTolerance = 1.25;
 
-/// A flow moves toward the mean rate by up to this part of its window per round.
+/// A flow moves toward the mean rate by up to this part of its window per round. One with a reduced share has
+/// only a few rounds per timeout, so it moves all the way.
 constexpr double kFairnessGain = 0.4;
 /// Within this ratio, the rounding of the mean rate would move all flows in one direction.
 constexpr double kFairnessTolerance = 1.12;
@@ -42,6 +43,8 @@ constexpr double kSparseBytes = 3 * kDatagramBytes;
 constexpr Duration kMaxGap = std::chrono::seconds(1);
 /// A sender's smoothed delivery rate describes an incast only after this many rounds.
 constexpr double kIncastStartRounds = 16;
+/// An ack rounds the server's client count up to a power of two.
+constexpr double kClientCountMargin = 1.25;
 
 /// A flow that uses this part of its window counts as cwnd-limited for kLimitedRounds, and its window may
 /// grow.
@@ -236,6 +239,14 @@ void CongestionController::update_share(const AckSample& sample) {
   const double rate =
       share_.fraction * std::max({decode_rate(sample.load.total_rate), rate_, delivery_rate_});
   share_.rate = std::min(rate, kMaxMeanRateRatio * delivery_rate_);
+  // When an incast starts, the mean rate is that of the first senders. If an equal share needs gaps that
+  // matter for the timeout, the others cannot wait for it to fall, so the server's client count gives the
+  // share.
+  const double equal_rate = decode_rate(sample.load.total_rate) / sample.client_count;
+  is_share_reduced_ = is_incast_starting() && limited_round_count_ < kIncastStartRounds / 2 &&
+                      kDatagramBytes > equal_rate * to_microseconds(pacer_.limits.max_gap) / 4;
+  if (is_share_reduced_)
+    share_.rate = std::clamp(kClientCountMargin * equal_rate, share_.rate / 2, share_.rate);
   if (prober_.is_probing()) return;
   const double packet_interval = sample.load.mean_rate == 0 ? 0 : kDatagramBytes / rate;
   round_time_ +=
@@ -355,7 +366,8 @@ double CongestionController::compute_rate_factor(bool is_window_used) {
   // The loss rate applies to the mean rate. Fast senders thus yield at once, and the cuts of a sender that
   // happens to lose often do not compound.
   const double allowed_rate = compute_allowed_rate(delay_ + std::max(host_delay_, smoothed_host_delay_));
-  return std::clamp((1 - loss_rate) * share_.rate / allowed_rate, 0.125, ack_gap_ > 0 ? 1 : factor);
+  const double rate = is_share_reduced_ ? share_.rate : (1 - loss_rate) * share_.rate;
+  return std::clamp(rate / allowed_rate, 0.125, ack_gap_ > 0 ? 1 : factor);
 }
 
 double CongestionController::compute_growth(bool is_window_used) {
@@ -374,7 +386,8 @@ double CongestionController::compute_growth(bool is_window_used) {
       is_queue_short ? 0 : std::max(0.0, 1 - kFairnessTolerance / std::min(allowed_ratio, delivery_ratio));
   const double free_bytes = target_.get_bytes() - rate_ * delay_;
   const double outstanding_bytes = window_ + rate_ * (to_microseconds(outcome_delay_) - charged_delay_);
-  return kGain * free_bytes / outstanding_bytes + kFairnessGain * (deficit - surplus) +
+  return kGain * free_bytes / outstanding_bytes +
+         (is_share_reduced_ ? 1 : kFairnessGain) * (deficit - surplus) +
          kAcceleration * std::max(0.0, short_queue_rounds_ - kAccelerationDelayRounds) /
              std::max(0.5, delivery_ratio);
 }

@@ -125,6 +125,8 @@ class CongestionController {
   bool has_been_idle_ = false;
   bool is_idle_while_limited_ = false;
   bool has_resumed_ = false;
+  /// The rate of `share_` is below the mean rate. See update_share.
+  bool is_share_reduced_ = false;
   TimePoint ack_time_;
   Duration smoothed_rtt_{};
   Duration outcome_delay_{};

@@ -87,7 +87,7 @@ class Pacer {
 
  private:
   /// A shortened gap is this part of the call's time remaining, before jitter.
-  static constexpr int kLateGapDivisor = 8;
+  static constexpr int kLateGapDivisor = 4;
   /// A flow may skip one timeout of its gaps, and beyond that this part of the time.
   static constexpr int kSkippedTimeDivisor = 16;
 
