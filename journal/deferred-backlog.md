@@ -29,6 +29,14 @@ One client's calls took 1.2 s of their 1 s, and another's bursts of 20 ms calls 
 
 More than eight clients with slow calls still limit the others of that method.
 
+## Calls that need over half of their timeout
+
+After one incident, 10,000 concurrent calls/s of 60 ms with a timeout of 100 ms stayed limited to about 7,500. Their backlog of 600 exceeds half a timeout of work without any queue.
+A rule was meant to end such an overload once the throughput had fallen to 60% of its peak. Switching it off changed no figure: the calls were admitted in pulses, and the measured throughput stayed high.
+
+That rule is deleted. The limit is now at least 1.25 times the shortest latency since the latest late answer, and the same load gets over 9,500 on six seeds. A real queue then holds up to
+five eighths of a timeout instead of half. The family `deferred` meets all targets on seeds 9001 to 9090, before and after.
+
 ## Cancellations kept a link's queue full
 
 After a spike of withheld responses behind a queue as long as the timeout, calls kept failing for over 200 ms on 9 of 80 seeds.

@@ -52,3 +52,17 @@ copying a stored run did. The first version reached 4,050 there: copying a recor
 - A transfer on the same connection gets its acks only as held calls are answered, so a slow commit lowers its rate.
 - A burst of held calls is not sent twice on a lossy path, because its round trip exceeds twice the base.
 - A large, timed or observed call, and one whose method declares `max_response_bytes`, is deferred at once.
+
+## Runs of held calls
+
+Deep batches of withheld responses were 21% slower than in 5dc1139. The profile was flat: each call wrote a record of 56 bytes, ran a handler to be answered, and updated six counters and the backlog's meter.
+One record now describes up to 64 consecutive calls, with a bit for each. Withheld responses are written straight into the reply, and accounted for by run.
+
+Cells are the server's nanoseconds per call, with clients and server on one thread: the first decile of about 3,000 rounds, in the best of three runs on a busy machine.
+
+| Connections x calls in flight | 5dc1139 | A record per call | Runs | Runs, answered together |
+|---|---|---|---|---|
+| 8 x 200 | 58 | 84 | 74 | 63 |
+| 32 x 8 | 289 | 317 | 308 | 297 |
+
+An inline call takes 41 and 42 ns in the first shape.

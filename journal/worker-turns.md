@@ -19,3 +19,7 @@ A timer on an endpoint thread refuses a call once it has waited four fifths of i
 | 32 x 200 | 1,543 (1,410) | 1,362 (1,147) | 1,176 (961) |
 
 That is 0.2 us per call, which is small beside a handler that blocks. The suspects are two more atomic operations per call, for its expiry and the queue's count, and a larger queue element. Not tried: a count per worker.
+
+**Those operations are gone.** Calls now expire from the front of their batch, through the index that workers claim them with, and a call with a much earlier expiry starts a new batch.
+Each worker counts its own claims, which are summed only near `max_queued_worker_calls`. One clock reading serves both the turn and admission. A claim thus costs one contended operation again, as in 5dc1139.
+The machine was too busy to show the gain: the processor time per call varied from 790 to 1,060 ns, against 870 to 1,210 for 5dc1139 and 750 to 1,120 before.

@@ -56,6 +56,21 @@ TEST_F(WorkerOverload, HandlerThatWouldOutlastDeadlineDoesNotStart) {
   EXPECT_EQ(get_server_statistics().calls_refused, 2U);
 }
 
+TEST_F(WorkerOverload, ShortTimeoutBehindLongOnesIsRefusedBeforeItsDeadline) {
+  start_workers(1, 300ms);
+  CallStream& long_stream = add_client({});
+  const Session session = last_client->open_session(*server);
+  CallStream& short_stream = workload.add_stream(session, {.options = {.timeout = 50ms}});
+  long_stream.issue_call();
+  simulation.run_for(10ms);
+  long_stream.issue_call();
+  short_stream.issue_call();
+  simulation.run_for(1s);
+  EXPECT_EQ(long_stream.ok_count, 2U);
+  EXPECT_EQ(short_stream.failure_count, 1U);
+  EXPECT_EQ(short_stream.unknown_count, 0U);
+}
+
 TEST_F(WorkerOverload, BurstThatFitsItsTimeoutSucceeds) {
   start_workers();
   CallStream& stream = add_client({}, {.slot_count = 300});
@@ -142,6 +157,16 @@ TEST_F(DeferredOverload, SlowCallsThatDoNotQueueAreNotLimited) {
   EXPECT_GT(get_server_statistics().calls_refused, 0U);
   latency = 60ms;
   EXPECT_GT(measure_goodput(2s, 5s), 950);
+}
+
+// Their backlog stays above half of the timeout, although they do not queue.
+TEST_F(DeferredOverload, LimitOfManySlowCallsEndsSoonAfterTheyFitTheirTimeout) {
+  service_time = 0s;
+  latency = 110ms;
+  add_open_loop_clients(100, 10'000, {.options = {.timeout = 100ms}});
+  simulation.run_for(200ms);
+  latency = 60ms;
+  EXPECT_GT(measure_goodput(600ms, 500ms), 9500);
 }
 
 TEST_F(DeferredOverload, RefusalsOfTheHandlerMakeTheClientShed) {

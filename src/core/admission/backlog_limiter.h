@@ -33,7 +33,9 @@ class BacklogLimiter {
       monitor_.record_late_call(timeout, now);
       return false;
     }
-    if (is_limited && 2 * wait > timeout && monitor_.is_overloaded(timeout, now)) return false;
+    // Calls that need over half of their timeout without any queue would otherwise stay limited for ever.
+    const Duration max_wait = std::min(std::max(min_latency_ + min_latency_ / 4, timeout / 2), timeout);
+    if (is_limited && wait > max_wait && monitor_.is_overloaded(timeout, now)) return false;
     monitor_.record_wait(std::chrono::duration_cast<Duration>(wait), now);
     return true;
   }
@@ -43,7 +45,10 @@ class BacklogLimiter {
     const Duration timeout = success.deadline - success.arrival_time;
     if (now - success.arrival_time > timeout / kSlowLatencyDivisor) [[unlikely]] {
       slow_connections_.insert(success.connection_id);
-      if (now >= success.deadline) monitor_.record_late_call(timeout, now);
+      if (now >= success.deadline) {
+        monitor_.record_late_call(timeout, now);
+        min_latency_ = {};
+      }
     }
     if (call_count == 0) monitor_ = {};
     answered_arrival_time_ = std::max(answered_arrival_time_, success.arrival_time);
@@ -83,10 +88,8 @@ class BacklogLimiter {
     growth_end_time_ =
         growing_sample_count_ == kMinGrowingSampleCount ? now + meter_.get_median_timeout() / 2 : TimePoint{};
 
-    const double throughput = meter_.get_throughput();
-    peak_throughput_ = monitor_.is_overloaded(now) ? std::max(peak_throughput_, throughput) : throughput;
-    // If refusals cost this much throughput, the calls are slow and not queued.
-    if (5 * throughput < 3 * peak_throughput_) monitor_ = {};
+    if (latency < meter_.get_median_timeout() && (min_latency_ == Duration::zero() || latency < min_latency_))
+      min_latency_ = latency;
     if (!has_grown && !monitor_.has_late_call()) slow_connections_ = {};
   }
 
@@ -100,8 +103,8 @@ class BacklogLimiter {
   TimePoint sample_time_;
   Duration sample_latency_{};
   int growing_sample_count_ = 0;
-  /// Of the current overload.
-  double peak_throughput_ = 0;
+  /// The shortest `sample_latency_` since the latest late answer, or zero.
+  Duration min_latency_{};
   ConnectionSet slow_connections_;
 };
 
