@@ -23,3 +23,6 @@ That is 0.2 us per call, which is small beside a handler that blocks. The suspec
 **Those operations are gone.** Calls now expire from the front of their batch, through the index that workers claim them with, and a call with a much earlier expiry starts a new batch.
 Each worker counts its own claims, which are summed only near `max_queued_worker_calls`. One clock reading serves both the turn and admission. A claim thus costs one contended operation again, as in 5dc1139.
 The machine was too busy to show the gain: the processor time per call varied from 790 to 1,060 ns, against 870 to 1,210 for 5dc1139 and 750 to 1,120 before.
+
+In four later alternating runs, 32 x 200 reached 1,069 to 1,390 thousand calls/s against 1,103 to 1,701, and 128 x 8 was 12 to 14% slower in each. A profile of the second shape shows the allocations of one batch per connection,
+and more time in waking threads. A pool for the queue's nodes showed no gain within the noise, and was not kept.
