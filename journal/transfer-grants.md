@@ -49,6 +49,22 @@ The bursts are 50 transfers on a path of 20 ms, of which 14 fit.
 
 `crpc-simulate-control transfer-load`, seeds 1 to 40: the mean goodput rose from 89% to 95%, and the worst from 79% to 82%.
 
+## Real sockets
+
+Three bursts of 50 responses of 4 MiB through `tbf` at 1 Gbit/s, on a loaded machine; 84 fit. The rules above finished only 22 and 23, which no test in virtual time showed.
+The server's batch interval still suited 50 transfers, so the granted ones stayed at 2 MB/s. The throughput fell, and ever fewer were granted.
+
+| Variant | Finished, per run |
+|---|---|
+| The throughput falls four times slower during pauses, and a grant shortens the interval of the next batch | 18, 28, 29, 15, 30 |
+| That, and a grant also closes the gap of a fractional window (not kept) | 25, 17, 30 |
+| **A grant shortens the interval for a sixteenth of the timeout** | **59, 39, 60** |
+
+## Relapses
+
+Limits that only refusals renewed ran out together while the socket's monitor refused calls instead. With responses of 70 KB and an overloaded handler, 3 of 10 seeds then kept under half of the goodput.
+Counting a connection as late from half of its transfer's timeout left 6 of 30 seeds under 850 calls/s. Renewing the limit with every call, while the throughput holds, left none.
+
 ## Deletions that failed
 
 | Deleted | Effect |
@@ -69,4 +85,4 @@ Responses within their allowance were never counted as progress. They left the b
 
 Four clients of a handler of 1 ms still lose about a third of their goodput with responses of 60 KB. The cause is not traced.
 
-The core did not get shorter. The rates per connection and the client's paused state take about 130 lines more than the deleted rules did.
+The core did not get shorter. The rates per connection and the client's paused state take about 140 lines more than the deleted rules did.

@@ -41,14 +41,13 @@ bool TransferBacklog::admit_transfer(const NewTransfer& transfer, TimePoint now)
                                (median_timeout_ / std::chrono::duration<double>(1))) +
       transfer.pending_bytes;
   const double throughput = get_max_throughput();
-  if (backlog_bytes == 0 || compute_byte_rate(backlog_bytes + transfer.message_bytes,
-                                              transfer.time_remaining) <= kMaxAdmissionLoad * throughput)
-    return true;
-  // The limit runs out if refusals cost throughput, because the connections then share no bottleneck. It also
-  // does if most are not late, because they would starve this one.
-  if (3 * throughput >= 2 * flow.late_throughput && 2 * late_flow_count_ > flows_.size())
+  // The limit runs out if the throughput falls: the overload has ended, or the connections share no
+  // bottleneck. It also does if most are not late, because they would starve this one.
+  if (2 * throughput >= flow.late_throughput && 2 * late_flow_count_ > flows_.size())
     limit_flow(flow, flow.late_throughput, now);
-  return false;
+  return backlog_bytes < transfer.message_bytes ||
+         compute_byte_rate(backlog_bytes + transfer.message_bytes, transfer.time_remaining) <=
+             kMaxAdmissionLoad * throughput;
 }
 
 void TransferBacklog::limit_connection(std::uint64_t connection_id, TimePoint now) {
@@ -91,8 +90,8 @@ TransferBacklog::Grant TransferBacklog::record_progress(Key key, std::size_t byt
     entry.is_paused = false;
     set_granted_rate(entry, rate);
   }
-  // On a long path, its congestion window would take too many rounds to claim the rate of the paused ones.
-  if (has_paused_transfer_ && flow.rate < flow.granted_rate) return kRateMargin * flow.granted_rate;
+  // Congestion windows and batch intervals would take too many rounds to claim the rate of the paused ones.
+  if (has_paused_transfer_ && flow.granted_rate > 0) return kRateMargin * flow.granted_rate;
   return {};
 }
 
@@ -134,7 +133,7 @@ void TransferBacklog::advance_time(TimePoint now) {
   const double sample = compute_byte_rate(std::exchange(sample_bytes_, 0), duration);
   const bool is_in_slow_start = sample >= 2 * throughput_;
   // It falls slowly, because pauses and refusals cause a dip while the remaining congestion windows grow.
-  const double weight = std::min(1.0, 4.0 * duration / median_timeout_);
+  const double weight = std::min(1.0, (has_paused_transfer_ ? 1.0 : 4.0) * duration / median_timeout_);
   throughput_ = std::max(sample, throughput_ + weight * (sample - throughput_));
   std::erase_if(flows_, [now](const auto& item) {
     return item.second.transfer_count == 0 && now >= item.second.limit_end_time;
@@ -165,6 +164,7 @@ void TransferBacklog::grant_rates(bool is_in_slow_start, TimePoint now) {
     const bool is_excess = !is_in_slow_start && kRateMargin * (granted_rate_ + rate) > throughput_;
     entry.is_paused |= entry.may_pause && entry.remaining_bytes > kMinPausedBytes && is_late && is_excess;
     entry.is_paused &= is_overloaded;
+    if (is_overloaded && is_late && 2 * (key.first - now) < entry.timeout) limit_flow(flow, throughput_, now);
     if (entry.is_paused) {
       has_paused_transfer_ = true;
       continue;

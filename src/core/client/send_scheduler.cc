@@ -246,7 +246,9 @@ Duration SendScheduler::get_bulk_interval(TimePoint now) const {
   const Duration client_delay = context_.client_bulk_delay.get_next_interval(
       std::min(context_.get_client_delay_controller().get_current_delay(now),
                context_.options.tuning.max_batch_delay));
-  return std::max(recovery_.get_batch_delay(TrafficClass::kBulk), client_delay);
+  const Duration interval = std::max(recovery_.get_batch_delay(TrafficClass::kBulk), client_delay);
+  // The intervals still suit the transfers that the server has paused, and fall only slowly.
+  return now < grant_end_time_ ? std::min(interval, granted_interval_) : interval;
 }
 
 TimePoint SendScheduler::get_bulk_time() const {
@@ -269,10 +271,13 @@ TransferSet::Demand SendScheduler::get_bulk_demand(TimePoint now) const {
 void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
   flows_.start_bulk_flow();
   flows_.record_busy_state(TrafficClass::kBulk, now);
-  if (const std::uint8_t rate_code = exchange_.get_transfers().take_granted_rate(); rate_code != 0)
-    flows_[TrafficClass::kBulk].raise_rate(decode_rate(rate_code));
   if (now < get_bulk_time()) return;
   const Pacer& pacer = flows_.get_pacer(TrafficClass::kBulk);
+  if (const std::uint8_t rate_code = exchange_.get_transfers().take_granted_rate(); rate_code != 0) {
+    flows_[TrafficClass::kBulk].raise_rate(decode_rate(rate_code));
+    granted_interval_ = from_microseconds(kMaxBatchBytes / decode_rate(rate_code));
+    grant_end_time_ = now + pacer.limits.max_gap / 4;
+  }
   const std::size_t previous_bytes = pacer.get_bytes_in_flight();
   // At least two batches fit the window, so that sender and receiver work at the same time.
   PacketBuilder builder =

@@ -108,6 +108,9 @@ class SendScheduler {
   int collection_score_ = 0;
   /// A busy server or client thread lets no bulk batch leave before this time.
   TimePoint next_bulk_time_;
+  /// The bulk interval that gives the rate of the latest GRANT, which lasts a sixteenth of the timeout.
+  Duration granted_interval_{};
+  TimePoint grant_end_time_;
   Burst burst_;
 };
 
