@@ -64,6 +64,26 @@ TEST(BulkDelayController, LoneTransferRecoversAfterAMinuteOfIncast) {
   EXPECT_LT((now - start_time) / 1.0ms, 100);
 }
 
+using SlowReaders = ControlTest;
+
+// Their short batches take over a tenth of the server's thread, and no interval is long enough to slow them.
+TEST_F(SlowReaders, DoNotThrottleATransferOnAnotherLink) {
+  start_inline_server(0s, {.hardware = {.cpu_per_batch = 25us, .cpu_per_datagram = 1us}});
+  Node& slow_host =
+      simulation.add_client({.thread_count = 100, .hardware = {.ingress_bits_per_second = 250e6}});
+  for (std::size_t index = 0; index < 100; ++index) {
+    const Session session =
+        slow_host.get_endpoint(index).open_session(server->get_address(), kUnnamedSession);
+    workload.add_stream(session, {32, 1 << 20, {.timeout = 60s}}).start_closed_loop(1);
+  }
+  simulation.run_for(1s);
+  client_options.hardware.ingress_bits_per_second = 1e9;
+  CallStream& healthy_calls = add_client({32, 1 << 20});
+  healthy_calls.start_closed_loop(1);
+  simulation.run_for(500ms);
+  EXPECT_GT(record_value("ok_count", static_cast<double>(healthy_calls.ok_count)), 25);
+}
+
 using LoneTransfer = ControlTest;
 
 TEST_F(LoneTransfer, RegainsItsRateWhenSmallCallsEnd) {

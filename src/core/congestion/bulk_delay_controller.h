@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "core/congestion/link_load.h"
 #include "crpc/types.h"
 
 namespace crpc::detail {
@@ -19,6 +20,13 @@ inline constexpr Duration kMaxBulkTimePerByte{4};
 /// several times as much per byte.
 class BulkDelayController {
  public:
+  /// True if a flow of ClientHeader::backlogged_rate `rate_code` is slower than the longest interval makes
+  /// it. Its work counts as none, or the interval would grow to that maximum, and throttle only the other
+  /// flows.
+  static bool is_below_min_rate(std::uint8_t rate_code) {
+    return rate_code != 0 && decode_rate(rate_code) * to_microseconds(kMaxDelay) < kMaxBatchBytes;
+  }
+
   /// The socket's owner has handled `byte_count` bytes of a transfer.
   void record_bytes(std::size_t byte_count) { byte_count_ += byte_count; }
   /// It has spent `duration` on a transfer.
@@ -29,14 +37,16 @@ class BulkDelayController {
   std::size_t get_byte_count() const { return byte_count_; }
 
   /// Records a batch of a transfer that has waited `queue_delay` behind other work.
-  void record_batch(std::uint64_t connection_id, Duration queue_delay, TimePoint now) {
+  void record_batch(std::uint64_t connection_id, Duration queue_delay, TimePoint now,
+                    std::uint8_t rate_code = 0) {
     // A transfer that waits behind itself keeps both hosts busy.
     if (std::exchange(connection_id_, connection_id) == connection_id) queue_delay = {};
+    const Duration work_time = std::max(
+        kMaxBulkTimePerByte * static_cast<std::int64_t>(std::exchange(byte_count_, 0)), kTargetQueueDelay);
     // Negative below the minimum share, so an idle period also ends the delay.
-    const Duration lead =
-        std::max({kMaxBulkTimePerByte * static_cast<std::int64_t>(std::exchange(byte_count_, 0)),
-                  kBulkShareDivisor * std::exchange(time_, {}), kTargetQueueDelay}) -
-        (now - std::exchange(batch_time_, now));
+    const Duration lead = std::max(is_below_min_rate(rate_code) ? Duration::zero() : work_time,
+                                   kBulkShareDivisor * std::exchange(time_, {})) -
+                          (now - std::exchange(batch_time_, now));
     const Duration error = std::min(queue_delay - kTargetQueueDelay, lead);
     // After half an interval without a batch, at most two transfers remain, and so few samples follow.
     const bool was_idle = lead + queue_delay < -std::max(delay_ / 2, kMinIdleDuration);

@@ -136,6 +136,7 @@ void ServerEngine::finish_batch(const ReceivedBatch& batch, Duration queue_delay
 
 // What a byte costs differs tenfold between hosts, so the share of transfers is measured in time.
 void ServerEngine::finish_transfer_batch(TimePoint start_time) {
+  const bool is_counted = !BulkDelayController::is_below_min_rate(replies_.get_connection()->backlogged_rate);
   Duration duration = admission_.get_batch_cost();
   // Most of the time of a pull is in its send. A lone ack may still serve the next batch too.
   if (context_.writer.get_datagram_count() > 1) {
@@ -143,7 +144,7 @@ void ServerEngine::finish_transfer_batch(TimePoint start_time) {
     context_.writer.flush_batches();
     duration = std::max(duration, context_.clock->get_time() - start_time);
   }
-  context_.server_bulk_delay.record_time(duration);
+  if (is_counted) context_.server_bulk_delay.record_time(duration);
 }
 
 void ServerEngine::challenge_path(ServerConnection& connection, ByteView datagram,
@@ -200,7 +201,7 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
   if (is_new_batch) {
     if (is_bulk) {
       batch_delay_.record_activity(previous_time, now);
-      context_.server_bulk_delay.record_batch(connection->id, queue_delay, now);
+      context_.server_bulk_delay.record_batch(connection->id, queue_delay, now, connection->backlogged_rate);
     } else {
       batch_delay_.record_batch(previous_time, queue_delay, now);
       context_.server_bulk_delay.record_small_batch();
