@@ -371,9 +371,13 @@ double CongestionController::compute_rate_factor(bool is_window_used) {
 }
 
 double CongestionController::compute_growth(bool is_window_used) {
+  // The flows at the mean rate would keep a longer queue, so a faster transfer does not share their
+  // bottleneck.
+  const bool has_own_link =
+      traffic_class_ == TrafficClass::kBulk && delay_ < kShortQueueFraction * target_delay_;
   const bool is_queue_short =
-      get_own_queue_bytes() <
-      kShortQueueFraction * (target_.get_needed_bytes() - share_.rate * prober_.get_floor());
+      has_own_link || get_own_queue_bytes() < kShortQueueFraction * (target_.get_needed_bytes() -
+                                                                     share_.rate * prober_.get_floor());
   short_queue_rounds_ = is_queue_short ? short_queue_rounds_ + (is_window_used ? 1 : 0) : 0;
 
   // The delivery rate lags by several rounds and includes PTOs, so moving up by it would overshoot.
@@ -384,7 +388,8 @@ double CongestionController::compute_growth(bool is_window_used) {
   // Without a queue, the slower flows have other limits, and would not use what this one gave up.
   const double surplus =
       is_queue_short ? 0 : std::max(0.0, 1 - kFairnessTolerance / std::min(allowed_ratio, delivery_ratio));
-  const double free_bytes = target_.get_bytes() - rate_ * delay_;
+  const double free_bytes =
+      target_.get_bytes() - (has_own_link ? std::min(rate_, share_.rate) : rate_) * delay_;
   const double outstanding_bytes = window_ + rate_ * (to_microseconds(outcome_delay_) - charged_delay_);
   return kGain * free_bytes / outstanding_bytes +
          (is_share_reduced_ ? 1 : kFairnessGain) * (deficit - surplus) +
