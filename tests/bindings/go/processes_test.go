@@ -91,7 +91,7 @@ func startProcess(t *testing.T, program string, arguments ...string) (*os.Proces
 func createClient(t *testing.T) *crpc.Client {
 	credentials, err := crpc.ParseKeys(keyText)
 	check(t, err)
-	client, err := crpc.NewClient(credentials, crpc.ClientOptions{Faults: "loss=0.01", FailureTimeout: time.Minute})
+	client, err := crpc.NewClient(credentials, crpc.ClientOptions{Faults: "loss=0.01"})
 	check(t, err)
 	t.Cleanup(client.Close)
 	return client

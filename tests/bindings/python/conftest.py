@@ -17,7 +17,7 @@ def server(tmp_path: Path) -> Iterator[Server]:
 
 @pytest.fixture
 def client(server: Server) -> Iterator[crpc.Client]:
-    with crpc.Client(credentials=server.credentials, failure_timeout=60) as client:
+    with crpc.Client(credentials=server.credentials) as client:
         yield client
 
 
