@@ -137,22 +137,18 @@ TEST_F(MigrationTest, HungServerThreadBlocksASessionForTwoSecondsAtMost) {
   const TrackedCall& queued_call = submit_call(kEcho, "b", {.timeout = 20s});
   simulation.run_for(2s);
   EXPECT_THAT(queued_call.completions, ElementsAre(HasResponse("b")));
-  drop_filter = nullptr;
-  EXPECT_THAT(wait_for_completion(transmitted_call), HasResponse("a"));
+  EXPECT_THAT(transmitted_call.completions,
+              ElementsAre(HasError(Status::kSessionReset, Execution::kUnknown, "blocked for 1500 ms")));
 }
 
-TEST_F(MigrationTest, SessionKeepsItsSlotLimitOnTheConnectionThatReplacesASilentOne) {
+TEST_F(MigrationTest, CallOnABrieflyHungServerThreadKeepsItsSlotAndItsResponse) {
   const TrackedCall& transmitted_call = submit_call_to_hung_thread({.slot_count = 1});
-  for (int count = 0; count < 3; ++count) submit_call(kDefer, "", {.timeout = 20s});
-  simulation.run_for(200ms);
-  EXPECT_THAT(deferred_calls, IsEmpty());
-  simulation.run_for(2s);
-  EXPECT_EQ(deferred_calls.size(), 1U);
-  // The answer on the old connection frees no slot of the new one.
+  const TrackedCall& queued_call = submit_call(kEcho, "b", {.timeout = 20s});
+  simulation.run_for(1400ms);
+  EXPECT_THAT(queued_call.completions, IsEmpty());
   drop_filter = nullptr;
-  wait_for_completion(transmitted_call);
-  simulation.run_for(1s);
-  EXPECT_EQ(deferred_calls.size(), 1U);
+  EXPECT_THAT(wait_for_completion(transmitted_call), HasResponse("a"));
+  EXPECT_THAT(wait_for_completion(queued_call), HasResponse("b"));
 }
 
 TEST_F(MigrationTest, NewRouteIsSearchedForALargerMtu) {

@@ -38,16 +38,13 @@ bool expect_completions(Cluster& cluster, std::string_view check, std::span<cons
 
 void CreditChecker::check_session(CreditHolder& latest) {
   const SessionRecord& session = *latest.record->session;
-  const bool is_silent = silent_connections_.contains(latest.connection_index);
-  std::vector<CreditHolder*>& calls = active_calls_[{
-      session.index, is_silent ? latest.connection_index : incarnations_.at(latest.connection_index)}];
+  std::vector<CreditHolder*>& calls =
+      active_calls_[{session.index, incarnations_.at(latest.connection_index)}];
   if (std::find(calls.begin(), calls.end(), &latest) == calls.end()) calls.push_back(&latest);
   std::size_t credit_count = 0;
   std::erase_if(calls, [&](CreditHolder* call) {
     // No datagram shows that a client has given up a connection.
-    if (call->connection_index != latest.connection_index &&
-        (call->record->is_finished() || silent_connections_.contains(call->connection_index)))
-      return true;
+    if (call->connection_index != latest.connection_index && call->record->is_finished()) return true;
     call->pushed_ranges.settle_ranges(largest_acked_[call->connection_index]);
     call->pulled_ranges.settle_ranges(largest_acked_[call->connection_index]);
     if (call->has_outcome() && call->pushed_ranges.empty() && call->pulled_ranges.empty()) return true;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <span>
 
 #include "simulation/call_history.h"
@@ -59,7 +58,6 @@ bool expect_completions(Cluster& cluster, std::string_view check, std::span<cons
                         std::size_t count);
 
 /// Checks that no session exceeds its slots or credits, over all of its connections to one server.
-/// One that has been silent for failure_timeout counts by itself.
 class CreditChecker {
  public:
   explicit CreditChecker(Cluster& cluster) : cluster_(cluster) {}
@@ -67,7 +65,6 @@ class CreditChecker {
   void record_server(std::size_t connection_index, std::uint64_t incarnation) {
     incarnations_[connection_index] = incarnation;
   }
-  void record_silence(std::size_t connection_index) { silent_connections_.insert(connection_index); }
   /// An ack has reached the client.
   void record_ack(std::size_t connection_index, std::uint64_t largest_acked) {
     largest_acked_[connection_index] = std::max(largest_acked_[connection_index], largest_acked);
@@ -77,7 +74,6 @@ class CreditChecker {
 
  private:
   Cluster& cluster_;
-  std::set<std::size_t> silent_connections_;
   /// By SessionRecord::index and server incarnation: the calls that may hold a slot.
   std::map<std::pair<std::size_t, std::uint64_t>, std::vector<CreditHolder*>> active_calls_;
   /// These two are by connection index.

@@ -130,8 +130,6 @@ void WireChecker::check_data(const testing::Datagram& datagram) {
       // The client has accepted the WELCOME.
       connection.conversation->record_answer(datagram.departure_time + connection.client->clock_offset);
       record_request(datagram, connection.client_id);
-    } else if (connection.conversation->silence_end_time == TimePoint::max()) {
-      credits_.record_silence(opened->connection_index);
     }
     cluster_.require(datagram.destination == connection.server || cluster_.may_impersonate_server,
                      "server-identity",

@@ -113,8 +113,6 @@ class CallExchange {
 
   /// Ends the calls of has_hung_call. The server keeps their entries until the connection ends.
   void fail_hung_calls(const CallError& error, TimePoint now);
-  /// See CallTable. Follows return_unsent_calls.
-  void separate_slots(std::uint64_t key) { calls_.separate_slots(key); }
 
   // Receiving.
 
@@ -197,6 +195,16 @@ class CallExchange {
   bool has_hung_call() {
     return poller_.has_pending_calls() &&
            poller_.has_hung_call(calls_.detached_calls, context_.options.tuning.give_up_timeout);
+  }
+  /// True if the queued calls of a session wait for a slot, and only calls of this connection can free one.
+  bool is_blocking_session() const {
+    std::map<const ClientSession*, std::uint32_t> slot_counts;
+    return calls_.has_transmitted_call([&](const Call& call) {
+      ClientSession& session = *call.session;
+      return &calls_.get_usage(call) == &session.usage &&
+             ++slot_counts[&session] == session.usage.slot_count && session.queued_count > 0 &&
+             session.get_ready_call() == nullptr;
+    });
   }
   bool has_unanswered_request() const {
     return calls_.has_transmitted_call([](const Call& call) {

@@ -2,48 +2,20 @@
 
 #include <algorithm>
 
-#include "core/client/call_queues.h"
 #include "core/client/call_window.h"
+#include "core/client/peer.h"
 #include "wire/datagram.h"
 
 namespace crpc::detail {
 
 /// Assigns the sequences of one connection, and finds a call by its sequence.
 struct CallTable {
-  CallTable(SlabPool& slabs, std::uint64_t incarnation) : usage_key(incarnation), window(slabs) {}
+  CallTable(SlabPool& slabs, std::uint64_t incarnation) : server_incarnation(incarnation), window(slabs) {}
 
-  /// Returns what the session of `call` holds on this connection's server, or after separate_slots on the
-  /// connection.
-  SlotUsage& get_usage(const Call& call) const { return call.session->get_usage(usage_key); }
+  /// Returns what the session of `call` holds on this connection's server.
+  SlotUsage& get_usage(const Call& call) const { return call.session->get_usage(server_incarnation); }
   std::uint32_t count_free_shared_credits(const Call& call) const {
     return call.session->count_free_shared_credits(get_usage(call));
-  }
-
-  /// Moves what the calls hold to the account `key`, which no other connection shares. All are transmitted.
-  void separate_slots(std::uint64_t key) {
-    const auto move_usage = [&](const Call& call, bool is_deferred, std::uint32_t transfer_credit_count) {
-      const bool is_large = call.request_bytes > kMaxSmallMessageBytes;
-      SlotUsage& source = get_usage(call);
-      SlotUsage& target = call.session->get_usage(key);
-      const auto move_count = [&](std::uint32_t SlotUsage::*member, std::uint32_t count) {
-        CRPC_ASSERT(source.*member >= count);
-        source.*member -= count;
-        target.*member += count;
-      };
-      move_count(&SlotUsage::slot_count, 1);
-      move_count(&SlotUsage::deferred_count, is_deferred ? 1 : 0);
-      move_count(&SlotUsage::large_request_count, is_large ? 1 : 0);
-      move_count(&SlotUsage::deferred_large_count, is_large && is_deferred ? 1 : 0);
-      move_count(&SlotUsage::shared_credit_count, transfer_credit_count + (call.has_copy_credit ? 1 : 0));
-      call.session->update_slot_limit();
-      CallQueues::update_readiness(*call.session);
-    };
-    for (std::uint64_t sequence = window.get_watermark(); sequence < window.get_end(); ++sequence) {
-      if (is_requested(sequence)) move_usage(window[sequence], false, 0);
-    }
-    for (const DetachedCall& call : detached_calls)
-      move_usage(call, call.is_deferred(), call.transfer ? call.transfer->shared_credit_count : 0);
-    usage_key = key;
   }
 
   /// Returns how many more sequences the server accepts now.
@@ -88,8 +60,7 @@ struct CallTable {
 
   /// The server accepts this many sequences from the watermark on.
   std::uint32_t sequence_limit = 1U << kInitialWindowOrder;
-  /// The incarnation of the server, until separate_slots.
-  std::uint64_t usage_key;
+  const std::uint64_t server_incarnation;
   CallWindow window;
   CallsBySequence detached_calls;
 };

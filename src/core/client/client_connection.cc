@@ -65,7 +65,6 @@ ClientConnection::~ClientConnection() {
   };
   if (link_ && std::ranges::none_of(peer_.connections, has_same_server))
     peer_.former_usage.erase(link_->incarnation);
-  peer_.former_usage.erase(id_);
   apply_server_limits(peer_);
 }
 
@@ -288,7 +287,9 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
 
 TimePoint ClientConnection::get_keepalive_time(TimePoint now) const {
   if (liveness_.is_notice_answer_due()) return TimePoint{};
-  const bool has_calls = has_queued_calls() || get_call_count() > 0;
+  // A new connection shows that it works even if no call has a slot yet.
+  const bool has_calls = has_queued_calls() || get_call_count() > 0 ||
+                         (takes_new_calls() && peer_.queued_count > 0 && !liveness_.has_ack());
   const TimePoint offer_time = link_->keys.get_offer_time(has_calls);
   if (!has_calls || link_->recovery.get_probe_time() != TimePoint::max()) return offer_time;
   if (!liveness_.has_recent_ack(now)) return TimePoint{};
@@ -373,6 +374,12 @@ std::size_t ClientConnection::compute_pull_charge() const {
 void ClientConnection::handle_probe_timeout(TimePoint now) {
   if (state_ == State::kClosing && liveness_.is_close_timed_out()) return set_state(State::kClosed);
   if (const std::optional<CallError> error = liveness_.find_failure()) return abort_connection(*error, now);
+  // The server may still run these calls, so only the end of the connection can free their slots.
+  const ClientConnection* const successor = peer_.connection;
+  if (const std::optional<CallError> error = liveness_.detect_thread_failure(
+          successor != nullptr && successor->is_server_answering() && successor->liveness_.has_ack());
+      error && link_->exchange.is_blocking_session())
+    return close_immediately(*error, now);
   if (liveness_.is_suspect()) link_->exchange.get_transfers().yield_response_memory();
   const bool has_waiting_call =
       link_->exchange.get_unsent_count() > 0 ||
@@ -424,9 +431,7 @@ void ClientConnection::handle_silence(TimePoint now) {
       // If search_own_server moves this connection, the peer's route must not look like that of another
       // server.
       routes.change_route(routes.get_route(), link_->incarnation);
-      start_retirement();
-      // The thread that has these calls does not work on them, and the next connection goes to another.
-      return link_->exchange.separate_slots(id_);
+      return start_retirement();
     }
     if (routes.get_incarnation() == link_->incarnation) return route_.move_to_route(routes.get_route(), now);
   }

@@ -11,6 +11,8 @@ namespace {
 constexpr int kProbesPerValidityPeriod = 4;
 /// The probes of sparse connections take about the inverse of this of their server's time.
 constexpr int kRoundsPerSparseProbe = 64;
+/// Ending a connection leaves its calls unknown, so it waits longer than the change to another.
+constexpr int kFailureTimeoutsPerStuckThread = 6;
 constexpr std::uint32_t kMaxCloseProbeCount = 12;
 constexpr std::uint32_t kProbesPerIncarnationQuery = 8;
 
@@ -60,6 +62,14 @@ std::optional<CallError> Liveness::find_failure() const {
   const Duration timeout = context_.options.tuning.give_up_timeout;
   if (recovery_->get_silence_duration() < timeout) return std::nullopt;
   return make_give_up_error("the server was silent for the give_up_timeout of {limit} ms", timeout);
+}
+
+std::optional<CallError> Liveness::detect_thread_failure(bool has_working_successor) {
+  replaced_probe_count_ = is_thread_stuck() && has_working_successor ? replaced_probe_count_ + 1 : 0;
+  const Duration timeout = kFailureTimeoutsPerStuckThread * context_.options.tuning.failure_timeout;
+  if (replaced_probe_count_ < RouteSearch::kAttemptCount || !is_silent_for(timeout)) return std::nullopt;
+  return make_give_up_error(
+      "the server's thread was blocked for {limit} ms, and a session needed the slots of its calls", timeout);
 }
 
 bool Liveness::is_close_timed_out() const { return recovery_->get_probe_count() >= kMaxCloseProbeCount; }

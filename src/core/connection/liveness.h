@@ -108,6 +108,9 @@ class Liveness {
     stuck_probe_count_ = is_server_answering ? stuck_probe_count_ + 1 : 0;
     return is_thread_stuck();
   }
+  /// Call it at each probe timeout. Returns the error with which the connection may end, once its thread has
+  /// been stuck for long, and several probes have failed although its successor works.
+  std::optional<CallError> detect_thread_failure(bool has_working_successor);
   bool is_thread_stuck() const { return stuck_probe_count_ == RouteSearch::kAttemptCount; }
 
  private:
@@ -131,6 +134,8 @@ class Liveness {
   const CallError* reset_error_ = nullptr;
   /// Consecutive probe timeouts although the server answers route probes.
   std::uint8_t stuck_probe_count_ = 0;
+  /// Consecutive probe timeouts since then although the successor works.
+  std::uint32_t replaced_probe_count_ = 0;
   /// A key rejection expires after this many further probes.
   std::uint8_t key_rejection_lifetime_ = 0;
   bool has_handshake_delay_ = false;
