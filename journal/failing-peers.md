@@ -64,12 +64,15 @@ The chaos scenario `hang` is not part of CI, and first ran after these changes. 
 no success for 5 s. The failures were not traced. They match the deleted rule that ended a silent connection to free its slots, because slots are per server and a hung thread belongs to a server that is up.
 The scenario is unchanged. Slots for each connection of a server would avoid this without ending calls, but would let a session exceed its credits; neither was tried then.
 
-**Chosen: a connection that is replaced takes its slots with it.** That happens only after `failure_timeout` of silence while the server answers route probes. The scenario then passed unchanged.
-The bound holds for each server thread, as it does for each server: a session with a blocked thread can have twice its slots in flight to one process.
+**Wrong: a connection that is replaced takes its slots with it.** The scenario then failed 2 of 6 seeds. But the calls of the old connection can still run, and in `hang-tasks` a server saw more
+unanswered calls of a session than it has slots. That breaks the third promise, and was reverted.
+
+**Chosen: the connection ends** after six times `failure_timeout`, if its successor has an ack and a session with queued calls has all of its slots there. Each probe timeout checks that, so it needs no timer of its own.
+The scenario fails 1 of 6 seeds, as at 5dc1139. Most failures that were read had one cause: a workload with one call at a time waited for a transmitted call with a timeout of 10 s. Only ending every such
+connection would avoid that, and would lose the responses of a thread that returns.
 
 | Option | Why not |
 |---|---|
-| End the connection when a session needs its slots, as 5dc1139 did after 1.5 s | Every call on it, of any session, ends as `unknown`, although the thread may return. |
 | Slots for every connection | Parallel connections would multiply a session's bounds without any fault. |
 | The server states that a socket is blocked | It would not cover a path that drops one connection's packets. Not built. |
 | Replace every connection that is silent for `failure_timeout`, without asking the server | A pause of a server would cost a key exchange for each waiting client. Not built, so the client still counts three probes after an answer. |

@@ -38,6 +38,9 @@ A wrong guess was that slower HELLOs caused the last of these; it failed equally
   exchange overbooked the server. The uncapped mean interval counted a backlog as slowness, and left clients waiting for 1 s. The server uses the mean interval, with gaps capped at 10 ms.
 - The measured delay of a WELCOME is useless: after an outage it is the outage.
 
+**On real sockets,** 20,000 reconnections took 5.0 to 5.8 s on one server thread and 1.9 to 3.2 s on four, in two runs each at a load average of 40. While the schedule sent every late client back after exactly 1 s,
+they took 6.8 s. One X25519 operation took 48 us there, and a server needs two, so they alone take 1.9 s. In a profile of the server, libcrypto had 43% of the samples and the kernel 36%.
+
 **Still open.** The first HELLOs of thousands of clients share the socket with calls. A retransmitted HELLO also takes a retry time of its own, so the schedule has gaps.
 
 ## Keepalives
