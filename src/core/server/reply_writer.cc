@@ -52,7 +52,7 @@ void ReplyWriter::send_reply() {
   if (acks == nullptr) write_ack_header(ack, now);
   if (acks == nullptr || write_queued_acks(*acks, ack, now)) {
     const std::size_t datagram_count = writer_.get_datagram_count();
-    if (has_new_answer && datagram_count <= connection_->owed_copy_count) [[unlikely]] {
+    if (has_new_answer && !has_range_ && datagram_count <= connection_->owed_copy_count) [[unlikely]] {
       connection_->owed_copy_count -= static_cast<std::uint8_t>(datagram_count);
       writer_.end_batch_twice(now);
     } else {
@@ -109,6 +109,7 @@ void ReplyWriter::release_held_replies(TimePoint now) {
 }
 
 void ReplyWriter::begin_batch() {
+  has_range_ = false;
   writer_.begin_batch(connection_->channel, DatagramType::kServerData);
   writer_.append_bytes(sizeof(AckHeader));
 }
@@ -277,6 +278,7 @@ void ReplyWriter::write_range(std::uint64_t sequence, ByteView response, Range r
   while (range.begin < range.end) {
     reserve_bytes(kFrameBytes<DataFrame> + std::min(range.size(), kMinFragmentBytes));
     const std::size_t size = std::min(range.size(), writer_.get_free_bytes() - kFrameBytes<DataFrame>);
+    has_range_ = true;
     writer_.append_frame<DataFrame>(sequence, is_in_window, response.size(), range.begin, size);
     std::memcpy(writer_.append_bytes(size), &response[range.begin], size);
     range.begin += size;
