@@ -19,6 +19,11 @@ got under 20 MB/s, against 45 of 90 before. One run of 5dc1139 had none of 30, a
 A transfer now counts its queue as short while the delay is below 40% of what flows at the mean rate would cause. All ten seeds then have 34 to 42.
 `crpc-simulate-control` on seeds 660001 to 660020 meets the targets of 260 of 280 scenarios, and 259 without this. The worst `coexistence` goodput fell from 45 to 22%, and one incast failed 0.2% of its calls.
 
+With both fixes, none of 90 healthy clients got under 20 MB/s with real processes.
+
+**Cost, open.** `HandlerOverload.LongResponsesKeepTheGoodput` has two stable states. It misses its limit on 21 of 40 seeds with the first fix, and on 13 without. Before the change of
+probes and refusals for short timeouts it missed on 2 of 30, and with the server's own [estimate](response-size.md) on none of 20. The cause was not traced; `KnownIssue.LongResponsesKeepTheGoodputWithEverySeed` shows it.
+
 **Limit.** Flows of just over 1 MB/s that take a tenth of the thread still bring a faster one down to their rate.
 
 **Test.** `SlowReaders.DoNotThrottleATransferOnAnotherLink`.

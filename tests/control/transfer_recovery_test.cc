@@ -67,6 +67,18 @@ TEST_F(HandlerOverload, LongResponsesKeepTheGoodput) {
   EXPECT_GT(measure_goodput(1s, 500ms), 850);
 }
 
+// About half of the seeds miss the limit.
+TEST(KnownIssue, LongResponsesKeepTheGoodputWithEverySeed) {
+  double goodput = 1000;
+  for (std::uint64_t seed = 1; seed <= 40 && goodput > 850; ++seed) {
+    Star star(/*isolated_endpoints=*/true, seed);
+    star.start_inline_server(1ms);
+    star.add_open_loop_clients(40, 4000, {32, 70'000, {.timeout = 100ms}});
+    goodput = star.measure_goodput(1s, 500ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 850), "goodput");
+}
+
 // No request is late in the socket, but the pulls are.
 TEST_F(HandlerOverload, LongResponsesKeepTheGoodputInAModerateOverload) {
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
