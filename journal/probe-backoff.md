@@ -47,3 +47,7 @@ they took 6.8 s. One X25519 operation took 48 us there, and a server needs two, 
 
 `PacedUploadsKeepTheirConnections` failed on 6 of 7 seeds, and passed on its own. A keepalive left after half of the server's idle timeout, and a queue could take the other half.
 It now leaves after a quarter: 0 of 14.
+
+## Size
+
+These changes and those for blocked threads and hung handlers removed 10 `Duration` constants from the core and added 7. They removed 372 lines and added 408, so the core did not shrink.
