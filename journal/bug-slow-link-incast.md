@@ -96,6 +96,11 @@ The second change is the rule that was removed above. It no longer fails feasibl
 **Failed attempts.** Without the condition on the timeout, the repeated waves at 1 Gbit/s ended late on most seeds. A full step to the mean for every flow with an ack gap tripled the `unknown` outcomes of an overload of withheld responses.
 Sixteen rounds still raised them from at most 0.9% to 1.3%. Eight leave at most 0.8%, and no timeout on eight seeds; five leave up to two timeouts.
 
+**Cost.** Of 20 new seeds of the family `incast`, the one that already missed its 2% of drops went from 2.2 to 4.8%; it has 300 servers and a timeout of 117 ms.
+
+**Real sockets.** `incast/small-250m` with 300 senders, three runs of 3 s on an idle machine, with the 16 rounds: 95% goodput, and 0 to 8 timeouts with one server thread and none with twelve.
+Drops were 2.6 to 3.1% and 1.8 to 2.0%, which includes the start. The tester's script allows 2% and no timeout, which one thread thus still misses.
+
 **Test.** `Incast.DeeperIncastOnASlowLinkTimesNoCallOut`.
 
 ## Limits

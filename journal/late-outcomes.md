@@ -37,3 +37,17 @@ Of 14 seeds with 4 clients, 13 stay under 1%, and one has 1.7%.
 - **Requiring a long queue.** An unpaced flow sends while the queue is empty, so its acks never see it, although it loses a fifth of its responses.
 - **Charging the replies to POLL,** on the guess that repeated outcomes caused the bursts of loss: no change.
 - **A lower gain,** for the delay or for fairness: no change while the outcome delay was wrong, and none was needed afterwards.
+
+## Real sockets
+
+`bench/run incast/deferred incast/replicated`: 300 clients in closed loops, three runs of 3 s on an idle machine. **Only replicated requests at 1 Gbit/s meet the targets** of 90% goodput, 2% drops and no timeout.
+The rows are new, so there is no earlier figure, and the causes were not traced.
+
+| Handlers | Bottleneck | Goodput | Queue drops | Timeouts |
+|---|---|---|---|---|
+| Worker pool | Requests, 250 Mbit/s | 92 to 93% | 1.9 to 2.8% | 1 to 38 |
+| Worker pool | Responses, 250 Mbit/s | 79 to 81% | 4.8 to 5.6% | 406 to 858 |
+| Replicated | Requests, 250 Mbit/s | 78 to 79% | 0.9 to 1.0% | 5 to 32 |
+| Replicated | Requests, 1 Gbit/s | 90% | 0.2 to 0.3% | 0 |
+| Replicated | Responses, 250 Mbit/s | 70 to 73% | 3.8 to 8.7% | 188 to 279 |
+| Replicated | Responses, 1 Gbit/s | 77 to 78% | 0.1 to 0.2% | 0 |

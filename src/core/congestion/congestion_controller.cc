@@ -293,6 +293,9 @@ void CongestionController::update_target(const AckSample& sample) {
     const double host_delay =
         (1 - share_.fraction) * std::min(smoothed_host_delay_, to_microseconds(sample.batch_delay));
     target_.update_for_transfers(share_, base_rtt_, delivery_rate_, host_delay, prober_);
+    // Pacing by a short base round trip alone would send the whole window at once. A busy server needs such
+    // long batches, and spaces them itself.
+    pacing_delay_ = sample.batch_delay == Duration::zero() ? smoothed_delay_ : 0;
   } else {
     // A flow that kept up with its load has not caused the delay, unless it is one of an incast. A step in
     // the delay fills the window at once, and only the next round shows all of it.
@@ -460,7 +463,7 @@ void CongestionController::publish_limits() {
   const double pacing_rate =
       charged_delay_ > 0
           ? std::max(compute_allowed_rate(delay_), kDatagramBytes / to_microseconds(pacer_.limits.max_gap))
-          : kPacingGain * window_ / base_rtt_;
+          : kPacingGain * window_ / (base_rtt_ + pacing_delay_);
   // Transfers take turns at the link's rate. Short batches of each would saturate the receiving thread.
   const double burst_rate =
       std::max(pacing_rate, traffic_class_ == TrafficClass::kBulk ? share_.rate / share_.fraction : 0);

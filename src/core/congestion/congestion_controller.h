@@ -165,6 +165,8 @@ class CongestionController {
   double delivery_rate_ = 0;
   double smoothed_delay_ = 0;
   double smoothed_host_delay_ = 0;
+  /// The queueing delay over which a transfer spreads its window, in addition to `base_rtt_`.
+  double pacing_delay_ = 0;
   double short_queue_rounds_;
   /// The flow counts as cwnd-limited for this many more rounds.
   double limited_rounds_ = 0;
