@@ -52,7 +52,7 @@ void ReplyWriter::send_reply() {
   if (acks == nullptr) write_ack_header(ack, now);
   if (acks == nullptr || write_queued_acks(*acks, ack, now)) {
     const std::size_t datagram_count = writer_.get_datagram_count();
-    if (has_new_answer && !has_range_ && datagram_count <= connection_->owed_copy_count) [[unlikely]] {
+    if (has_new_answer && is_repeatable_ && datagram_count <= connection_->owed_copy_count) [[unlikely]] {
       connection_->owed_copy_count -= static_cast<std::uint8_t>(datagram_count);
       writer_.end_batch_twice(now);
     } else {
@@ -109,7 +109,7 @@ void ReplyWriter::release_held_replies(TimePoint now) {
 }
 
 void ReplyWriter::begin_batch() {
-  has_range_ = false;
+  is_repeatable_ = true;
   writer_.begin_batch(connection_->channel, DatagramType::kServerData);
   writer_.append_bytes(sizeof(AckHeader));
 }
@@ -198,8 +198,11 @@ void ReplyWriter::end_run() {
 
 void ReplyWriter::write_deferral(SideEntry& entry, bool is_new_call) {
   // Between inline answers, PENDING keeps their run in one piece.
-  if (is_new_call && next_run_key_ == make_run_key(RunType::kNewAnswers, entry.sequence))
-    return write_new_answer(entry.sequence, AnswerKind::kPending, {});
+  if (is_new_call && next_run_key_ == make_run_key(RunType::kNewAnswers, entry.sequence)) {
+    write_new_answer(entry.sequence, AnswerKind::kPending, {});
+    is_repeatable_ = false;
+    return;
+  }
   has_deferral_ = true;
   write_side_entry(entry);
 }
@@ -278,7 +281,7 @@ void ReplyWriter::write_range(std::uint64_t sequence, ByteView response, Range r
   while (range.begin < range.end) {
     reserve_bytes(kFrameBytes<DataFrame> + std::min(range.size(), kMinFragmentBytes));
     const std::size_t size = std::min(range.size(), writer_.get_free_bytes() - kFrameBytes<DataFrame>);
-    has_range_ = true;
+    is_repeatable_ = false;
     writer_.append_frame<DataFrame>(sequence, is_in_window, response.size(), range.begin, size);
     std::memcpy(writer_.append_bytes(size), &response[range.begin], size);
     range.begin += size;

@@ -159,8 +159,9 @@ class ReplyWriter {
   /// make_run_key of the entry that would continue the open run.
   std::uint64_t next_run_key_ = kNoRun;
   bool has_deferral_ = false;
-  /// The open GSO batch has a DATA frame. The client's credits cover those bytes once, so it gets no copy.
-  bool has_range_ = false;
+  /// The open GSO batch may leave twice. It has no DATA, which the client's credits cover once, and no
+  /// PENDING that the call's outcome could follow.
+  bool is_repeatable_ = true;
   /// The reply was held before, or has an earlier datagram.
   bool must_send_ = false;
   RingQueue<HeldReply> held_replies_;
