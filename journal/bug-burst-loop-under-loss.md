@@ -75,7 +75,9 @@ The second figure of each pair predates the rise of `kCopyBatchCost` from 2 to 5
 
 **Tests.** `RandomLoss.*`, `RandomLossOnPath.FanOutLoopKeepsItsRate` and `RandomLossOnPath.ClosedLoopOverManyServersResendsLittle`.
 
-## Still open
+## Still open at that time
+
+[A later design](fan-out-redundancy.md) closes most of this.
 
 Where the processors or the link take much of a round, copies cost about as much as they save. In virtual time, 32 servers keep 76% at a round trip of 200 us
 (`KnownIssue.FanOutLoopOnAShortPathKeepsItsRateUnderLoss`), and 64 to 71% at 500 us behind a link of 250 Mbit/s. One server with calls of 1,000 B keeps 74 to 77% at 20 to 50 us,

@@ -39,4 +39,7 @@ overflowing queue, so it was not kept.
 
 None was kept: none passes, and each gives up protection against probe storms. Traces show a third cause: in the first wave, a client can still be in its handshake, whose HELLOs are 2, 4 and 8 ms apart.
 
+**Bound.** An exchange fails in 12% of the attempts, so among 9,000 senders' waves one needs about six attempts, within 13.6 ms. On ten seeds, 90 of 300 waves are late. With every probe at one PTO and
+carrying the requests, 10 are: the first wave of each seed, which includes the handshakes. Passing thus needs no backoff of probes, and probably none of HELLOs, which would bring back the probe storms.
+
 **Test.** `KnownIssue.ConsecutiveLossesDoNotDelayTheEndOfAWave`. It uses 6% loss, so that it does not depend on a rare seed.
