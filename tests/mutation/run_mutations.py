@@ -23,6 +23,8 @@ ROOT = Path(__file__).resolve().parents[2]
 SEEDS_PER_RUN = {"crpc-simulate": 250, "crpc-simulate-consensus": 2_500}
 MAX_RUN_COUNT = 80
 RUN_TIMEOUT_SECONDS = 30
+# This only ends a hang: tests run in virtual time. The longest can take over 30 s on a busy machine.
+TEST_TIMEOUT_SECONDS = 300
 SELECTOR = "CRPC_SEEDED_BUG"
 
 
@@ -93,7 +95,7 @@ def find_violation(directory: Path, mutation: Mutation, is_enabled: bool,
 def passes_test(directory: Path, mutation: Mutation, is_enabled: bool) -> bool:
     result = subprocess.run([directory / "build/bin" / mutation.program,
                              f"--gtest_filter=*.{mutation.expected_check}"], text=True, capture_output=True,
-                            timeout=RUN_TIMEOUT_SECONDS,
+                            timeout=TEST_TIMEOUT_SECONDS,
                             env={**os.environ, SELECTOR: mutation.name if is_enabled else ""})
     return "[  PASSED  ] 1 test." in result.stdout
 
