@@ -157,6 +157,24 @@ TEST(LoadRecorder, CountsFailuresAsInfiniteLatencyAndLateCompletionsAsNoGoodput)
   EXPECT_EQ(results["p99_us"], kInfiniteLatencyUs);
 }
 
+TEST(LoadRecorder, CountsSuccessfulSlowCallsInTheFailureFraction) {
+  const LoadOptions options{.servers = {"server"}, .timeline_interval = 1s};
+  LoadRecorder recorder(options, 1);
+  const crpc::TimePoint start(10s);
+  recorder.set_measured_interval(start, start + 1s);
+  MessageEncoder encoder;
+  for (int index = 0; index < 3; ++index) {
+    recorder.record_response({0, 0, start, start + 10ms}, {.call_id = 1, .is_slow = 1}, kHeaderBytes,
+                             encoder.encode_fields(Response{1}, kHeaderBytes));
+  }
+  recorder.record_error({0, 0, start, start}, "server_overloaded");
+
+  const nlohmann::json results = recorder.to_json();
+  EXPECT_EQ(results["measured_ok"], 0);
+  EXPECT_DOUBLE_EQ(results["failure_fraction"], 0.25);
+  EXPECT_DOUBLE_EQ(results["timeline"][0]["failure_fraction"], 0.25);
+}
+
 TEST(Parsing, AcceptsRangesAndNamesInvalidValues) {
   EXPECT_EQ(SizeRange::parse("64").maximum, 64);
   EXPECT_EQ(SizeRange::parse("32-512").maximum, 512);

@@ -7,6 +7,7 @@ namespace ledger {
 
 LatencySummary& LatencySummary::operator+=(const LatencySummary& other) {
   successes_ += other.successes_;
+  slow_success_count_ += other.slow_success_count_;
   failure_count_ += other.failure_count_;
   return *this;
 }
@@ -22,7 +23,8 @@ nlohmann::json LatencySummary::to_json() const {
   const std::uint64_t success_count = successes_.get_count();
   return {{"measured_ok", success_count},
           {"measured_failed", failure_count_},
-          {"failure_fraction", compute_ratio(failure_count_, success_count + failure_count_)},
+          {"failure_fraction",
+           compute_ratio(failure_count_, success_count + slow_success_count_ + failure_count_)},
           {"p50_us", get_quantile_us(0.5)},
           {"p90_us", get_quantile_us(0.9)},
           {"p99_us", get_quantile_us(0.99)},

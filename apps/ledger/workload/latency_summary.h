@@ -24,7 +24,14 @@ inline double compute_ratio(std::uint64_t numerator, std::uint64_t denominator) 
 /// A latency distribution in which a failed call has infinite latency.
 class LatencySummary {
  public:
-  void record_success(crpc::Duration latency) { successes_.record_duration(latency); }
+  /// A call with `is_slow` counts for failure_fraction, but is no sample of the distribution.
+  void record_success(crpc::Duration latency, bool is_slow = false) {
+    if (is_slow) {
+      ++slow_success_count_;
+    } else {
+      successes_.record_duration(latency);
+    }
+  }
   void record_failures(std::uint64_t count = 1) { failure_count_ += count; }
   LatencySummary& operator+=(const LatencySummary& other);
 
@@ -36,6 +43,7 @@ class LatencySummary {
 
  private:
   crpc::LatencyHistogram successes_;
+  std::uint64_t slow_success_count_ = 0;
   std::uint64_t failure_count_ = 0;
 };
 

@@ -56,7 +56,7 @@ void LoadRecorder::record_in_series(const CallSample& sample, bool is_success, b
     Results& interval = timeline_[(sample.finish_time - start_) / options_->timeline_interval];
     if (is_success) {
       ++interval.completion_count;
-      if (!is_slow) interval.latency.record_success(latency);
+      interval.latency.record_success(latency, is_slow);
     } else {
       interval.latency.record_failures();
     }

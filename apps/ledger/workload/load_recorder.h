@@ -44,7 +44,7 @@ class LoadRecorder {
     ++ok_count_;
     ServerResults& server = servers_[sample.server_index];
     const crpc::Duration latency = sample.finish_time - sample.arrival_time;
-    if (sample.arrival_time >= start_ && request.is_slow == 0) server.latency.record_success(latency);
+    if (sample.arrival_time >= start_) server.latency.record_success(latency, request.is_slow != 0);
     if (is_measured(sample.finish_time)) {
       ++server.completion_count;
       server.longest_gap =
