@@ -39,7 +39,6 @@ class Quota {
     leased_amount_ = used_amount_;
   }
 
-  std::size_t get_limit() const { return limit_; }
   std::size_t get_used_amount() const { return used_amount_; }
   /// Includes the other sharers.
   std::size_t get_total_amount() const {

@@ -16,14 +16,11 @@ inline double compute_rate(double amount, Duration duration) {
 /// Measures how fast a backlog drains, in samples that follow the median timeout of its calls.
 class ThroughputMeter {
  public:
-  /// Returns the amount per second. It is infinite from a pause until the first sample.
-  double get_throughput() const { return throughput_; }
-  /// As get_throughput, but the current sample may already show more, and can last for seconds.
+  /// Returns the amount per second, which is infinite from a pause until the first sample. The current sample
+  /// counts if it already shows more, because it can last for seconds.
   double get_max_throughput() const {
     return std::max(throughput_, compute_rate(sample_amount_, get_sample_duration()));
   }
-  /// True if the latest sample far exceeded the earlier ones, as while congestion windows grow.
-  bool is_growing() const { return is_growing_; }
   Duration get_median_timeout() const { return median_timeout_; }
 
   /// `amount` of work is done, for a call with `timeout`. Returns true if that completes a sample.
@@ -40,7 +37,6 @@ class ThroughputMeter {
       return false;
     const double sample =
         compute_rate(std::exchange(sample_amount_, 0), now - std::exchange(sample_start_time_, now));
-    is_growing_ = sample > 2 * throughput_;
     // It falls slowly, because refusals cause a dip while the remaining congestion windows grow.
     throughput_ = throughput_ == kUnknownThroughput
                       ? sample
@@ -59,7 +55,6 @@ class ThroughputMeter {
   TimePoint progress_time_;
   TimePoint sample_start_time_;
   double sample_amount_ = 0;
-  bool is_growing_ = false;
 };
 
 }  // namespace crpc::detail

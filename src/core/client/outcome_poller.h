@@ -13,7 +13,6 @@ namespace crpc::detail {
 class OutcomePoller {
  public:
   bool has_pending_calls() const { return pending_count_ > 0; }
-  std::size_t get_pending_count() const { return pending_count_; }
 
   /// `call` enters CallState::kPending.
   void add_call(DetachedCall& call, TimePoint now);
