@@ -22,7 +22,10 @@ constexpr Duration kSettlingDuration = 35s;
 class RoutingScenario {
  public:
   RoutingScenario(std::uint64_t seed, std::FILE* trace_file)
-      : random_(seed), simulation_({.seed = random_.draw_bits()}), history_(simulation_, trace_file) {}
+      : has_balanced_sessions_(seed % 3 == 0),
+        random_(seed),
+        simulation_({.seed = random_.draw_bits()}),
+        history_(simulation_, trace_file) {}
 
   SeedResult run_scenario() {
     start_nodes();
@@ -119,8 +122,15 @@ class RoutingScenario {
         options.service_name = get_service_name(shard);
         const bool has_host_name = random_.draw_event(0.5);
         const bool is_retrying = random_.draw_event(0.6);
-        history_.write_trace("session {}: shard={} host_name={} retrying={} slots={}", sessions_.size(),
-                             shard, has_host_name, is_retrying, options.slot_count);
+        // Without retries, a balanced session keeps calling the standby, which redirects.
+        const bool is_balanced = is_retrying && has_balanced_sessions_ && client == clients_.front();
+        if (is_balanced) {
+          options.balancing_policy = BalancingPolicy::kFewestOutstanding;
+          count_event("action", "balanced_session");
+        }
+        history_.write_trace("session {}: shard={} host_name={} retrying={} balanced={} slots={}",
+                             sessions_.size(), shard, has_host_name, is_retrying, is_balanced,
+                             options.slot_count);
         Session session = client->get_endpoint().open_session(
             has_host_name ? simulation_.resolve_name(get_host_name(shard)) : mutable_names_[shard], options);
         if (is_retrying) session = make_retrying_session(session, {.resolution_timeout = kResolutionTimeout});
@@ -272,6 +282,8 @@ class RoutingScenario {
     simulation_.run_for(kSettlingDuration);
   }
 
+  /// Not drawn from `random_`, which would change the scenario of every regression seed.
+  const bool has_balanced_sessions_;
   Random random_;
   const Duration latency_ = random_.draw_duration(10us, 2ms);
   testing::Simulation simulation_;

@@ -24,6 +24,7 @@ TEST(RoutingSimulationTest, SeedsReachEveryOutcomeAndReplay) {
     EXPECT_GT((totals[{"status", status}]), 0U) << status;
   for (const char* fault : {"exchanged_addresses", "stale_dns", "promotion"})
     EXPECT_GT((totals[{"fault", fault}]), 0U) << fault;
+  EXPECT_GT((totals[{"action", "balanced_session"}]), 0U);
   EXPECT_EQ(run_routing_seed(1).digest, run_routing_seed(1).digest);
 }
 
