@@ -1,0 +1,51 @@
+# Open: a late connection's limit ends too early, or never
+
+**Found by** model testers, with `crpc-simulate --replication` and `crpc-simulate-control transfer-load`. The rules are in [the grants for transfers](transfer-grants.md).
+The server limits only connections that were late, for four timeouts, and each call renews the limit while the throughput holds. All figures are from virtual time.
+
+## It never ends
+
+**Symptom.** Seed 700229 of the replication simulator, at 0eb7586, had a call refused after the recovery: "too many large messages are in progress". f3587cc refuses nothing on a mostly idle link.
+That seed passes since, and so do 6,000 fresh ones at bf014cb. The cause remains where a response is nearly always in progress.
+
+One client makes 10 calls per second for 800 KB, with a timeout of 1 s, on an unlimited link. It is paused once for 1 s. Successes per second during the next 21 s:
+
+| Round trip | Handler answers at once | After 400 ms | After 400 ms, without the pause |
+|---|---|---|---|
+| 40 us, 2 ms or 10 ms | 10 | 10 | 10 |
+| 20 ms | 10 | **6.7 to 7.0** | 10 |
+
+**Cause.** The measured throughput is the client's own load, so it never halves, and a lone late connection is a majority. The limit thus renews itself. The pending deferred calls count
+as backlog, and with a handler that takes over a quarter of the timeout, they alone exceed the admission limit.
+
+**Not built.** Without renewal, overloads relapse. Exempting a lone connection would leave the bug for two. A limit that loosens until a transfer is late again would make transfers late in every lasting overload.
+
+**Test.** `KnownIssue.RefusalsOfSlowDeferredResponsesEndAfterAPause`. The [refusals beside a hung thread](bug-hang-recovery-under-cpu-shortage.md) have the same message; whether they have this cause is not known.
+
+## It ends too early
+
+**Symptom.** Seeds 880017 and 880020 of `transfer-load` kept 77 to 78% of the goodput, against a target of 80%. At bf014cb they keep 83% and 80%, and 1 of 30 fresh overloads misses.
+With 370 clients that each make one call in eight timeouts, a link at twice its capacity keeps 61%. With 20 clients it keeps 95%.
+
+**Cause.** The limit of such a client ends before its next call. That call is admitted, and uses the link until it is paused or times out.
+
+| The limit lasts | Seed 880017 | Seed 880020 | Worst of 30 fresh overloads | 370 clients | Recovery after a pause |
+|---|---|---|---|---|---|
+| 4 timeouts (now) | 83% | 80% | 77% | 61% | passes |
+| 16 timeouts | 97% | 90% | 89% | 69% | three tests fail |
+
+Recovery ranks above goodput, so the limit stays at four.
+
+**Wrong guess.** Jain indices of 0.37 and 0.50 on those seeds looked like starvation. A client finishes only about one call in the measured interval, and equal Poisson shares with a mean of 1 give 0.5.
+
+**Test.** `KnownIssue.TransfersOfManyRareCallersKeepTheLinkUseful`.
+
+## Short responses on a long path
+
+40 clients offer 4,800 calls per second for 30 KB, with a timeout of 100 ms and a round trip of 10 ms. 960 fit the link. On 30 seeds, 429 to 634 succeed, so
+`ShortResponsesWithShortTimeoutsKeepTheLinkUseful`, which requires 480, fails on one. That seed is only the tail of a distribution whose whole range misses the target of 80%.
+
+The link is a third idle, and only 2% of the admitted calls time out, so too many are refused. An admission load of 0.33 or 0.5 instead of 0.25 leaves the mean near 580, and without any limit 3 calls per second succeed.
+The cause is not traced further. The client's `TransferBackoff` is the next suspect: it fails 1,460 calls per second without sending them.
+
+**Test.** `KnownIssue.ShortResponsesOnALongPathFillAnOverloadedLink`.
