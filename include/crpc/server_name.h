@@ -22,8 +22,9 @@ class ServerName {
   /// `addresses` is in order of preference: sessions return to an earlier address when it answers again.
   /// Throws Error if it is empty.
   explicit ServerName(std::vector<Address> addresses);
-  /// Accepts what Address::resolve_all does, and blocks likewise. Throws Error if `text` is malformed. A host
-  /// name that does not resolve counts as a server that is down, until a later lookup succeeds.
+  /// Accepts what Address::resolve_all does, or a comma-separated list of those, and blocks likewise. Throws
+  /// Error if `text` is malformed. A host name that does not resolve counts as a server that is down, until a
+  /// later lookup succeeds. Only a list without host names has an order of preference.
   static ServerName resolve(std::string_view text);
 
   /// Returns the latest addresses, or none if the host name has never resolved.

@@ -5,8 +5,10 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/split.hpp>
 
 #include "core/path/name_state.h"
 #include "transport/lookup_error.h"
@@ -36,30 +38,58 @@ void prevent_module_unloading() {
   if (dladdr(&kModuleMarker, &module) != 0) dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
 }
 
-class SystemResolver final : public detail::Resolver {
+/// One entry of a comma-separated list, with the result of its latest successful lookup.
+struct NameEntry {
+  std::string text;
+  std::vector<Address> addresses{};
+};
+
+std::vector<Address> join_addresses(const std::vector<NameEntry>& entries) {
+  std::vector<Address> addresses;
+  for (const NameEntry& entry : entries) {
+    std::ranges::copy_if(entry.addresses, std::back_inserter(addresses),
+                         [&](const Address& address) { return std::ranges::count(addresses, address) == 0; });
+  }
+  return addresses;
+}
+
+class SystemResolver final : public detail::Resolver, public std::enable_shared_from_this<SystemResolver> {
  public:
+  explicit SystemResolver(std::vector<NameEntry> entries) : entries_(std::move(entries)) {}
+
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
-  void start_lookup(const std::string& name, const Callback& callback) override {
+  void start_lookup(const std::string& /*name*/, const Callback& callback) override {
     try {
       // getaddrinfo cannot be cancelled, so no destructor waits for the thread.
-      detail::start_thread("crpc-resolver", [name, callback] { run_lookup(name, callback); }).detach();
+      detail::start_thread("crpc-resolver", [self = shared_from_this(), callback] {
+        callback(self->run_lookup());
+      }).detach();
     } catch (const std::exception&) {
       callback({});
     }
   }
 
  private:
-  static void run_lookup(const std::string& name, const Callback& callback) {
+  /// An entry whose lookup fails keeps its addresses. Returns none if all fail.
+  std::vector<Address> run_lookup() {
     adopt_process_affinity();
     std::vector<Address> addresses;
-    try {
-      addresses = Address::resolve_all(name);
-    } catch (const std::exception&) {
-      return callback({});
+    for (NameEntry& entry : entries_) {
+      try {
+        std::vector<Address> entry_addresses = Address::resolve_all(entry.text);
+        const std::lock_guard<std::mutex> lock(detail::NameState::get_mutex());
+        entry.addresses = std::move(entry_addresses);
+        addresses = join_addresses(entries_);
+      } catch (const std::exception&) {
+        continue;
+      }
     }
-    callback(std::move(addresses));
+    return addresses;
   }
+
+  /// The mutex of NameState guards their addresses, because lookups can overlap.
+  std::vector<NameEntry> entries_;
 };
 
 void check_not_empty(const std::vector<Address>& addresses) {
@@ -93,21 +123,29 @@ ServerName::ServerName(std::vector<Address> addresses) {
 
 ServerName ServerName::resolve(std::string_view text) {
   text = detail::strip_whitespace(text);
-  std::vector<Address> addresses;
+  std::vector<std::string> texts;
+  boost::algorithm::split(texts, text, [](char character) { return character == ','; });
+  std::vector<NameEntry> entries;
   std::string lookup_error;
-  try {
-    addresses = Address::resolve_all(text);
-  } catch (const detail::LookupError& error) {
-    // open_session has no address in which it could check the port.
-    if (detail::parse_number<std::uint16_t>(text.substr(text.rfind(':') + 1)) == 0)
-      throw Error(fmt::format("the server address {} needs a port from 1 to 65535", text));
-    lookup_error = error.what();
+  bool has_host_name = false;
+  for (const std::string& entry_text : texts) {
+    NameEntry& entry = entries.emplace_back(NameEntry{std::string(detail::strip_whitespace(entry_text))});
+    try {
+      entry.addresses = Address::resolve_all(entry.text);
+    } catch (const detail::LookupError& error) {
+      // open_session has no address in which it could check the port.
+      if (detail::parse_number<std::uint16_t>(entry.text.substr(entry.text.rfind(':') + 1)) == 0)
+        throw Error(fmt::format("the server address {} needs a port from 1 to 65535", entry.text));
+      if (lookup_error.empty()) lookup_error = error.what();
+    }
+    has_host_name |= !detail::is_ip_literal(entry.text);
   }
-  if (detail::is_ip_literal(text)) return addresses.front();
+  std::vector<Address> addresses = join_addresses(entries);
+  if (!has_host_name) return entries.size() == 1 ? addresses.front() : ServerName(std::move(addresses));
   prevent_module_unloading();
   const auto state = std::make_shared<detail::NameState>(
       boost::algorithm::to_lower_copy(std::string(text), std::locale::classic()), std::move(addresses),
-      std::make_shared<SystemResolver>());
+      std::make_shared<SystemResolver>(std::move(entries)));
   state->lookup_error = std::move(lookup_error);
   return ServerName(state);
 }

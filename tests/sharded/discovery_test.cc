@@ -23,6 +23,18 @@ TEST(ShardSeedsTest, ListIsParsedWithSpaces) {
               ThrowsMessage<Error>(HasSubstr("the port is missing")));
 }
 
+// A label of more than 63 bytes fails without a DNS query.
+TEST(ShardSeedsTest, UnresolvedNameInAListIsNoError) {
+  const std::string host(70, 'a');
+  EXPECT_EQ(resolve_seeds(host + ":1, 10.0.0.1:7400").get_addresses(), Address::resolve_all("10.0.0.1:7400"));
+  EXPECT_THAT(resolve_seeds(host + ":1," + host + ":2").get_lookup_error(),
+              HasSubstr("cannot resolve the host"));
+  EXPECT_THAT([&] { resolve_seeds(host + ":0,10.0.0.1:7400"); },
+              ThrowsMessage<Error>(HasSubstr("needs a port")));
+  EXPECT_THAT([] { resolve_seeds("10.0.0.1:7400,"); },
+              ThrowsMessage<Error>(HasSubstr("the port is missing")));
+}
+
 TEST_F(ShardedTest, EveryShardIsReachedFromTheSeedsOfOne) {
   start_cluster({.shard_count = 5});
   for (const std::uint32_t stated_count : {0U, 5U}) {

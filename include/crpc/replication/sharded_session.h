@@ -30,8 +30,8 @@ constexpr std::uint32_t compute_shard_index(std::string_view key, std::uint32_t 
 std::string make_shard_service_name(std::string_view service, std::uint32_t shard_index,
                                     std::uint32_t shard_count);
 
-/// Parses a comma-separated list of what Address::resolve_all accepts, and blocks likewise. A single host
-/// name is resolved again whenever its addresses do not answer; those of a list only here. Throws Error.
+/// As ServerName::resolve, which accepts a comma-separated list. Host names are resolved again whenever the
+/// seeds do not answer.
 ServerName resolve_seeds(std::string_view text);
 
 struct ShardedSessionOptions {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/split.hpp>
 #include <thread>
 
 #include "replication/client/shard_resolver.h"
@@ -102,15 +101,7 @@ std::vector<Session> open_shard_sessions(Owner& owner, const ServerName& seeds, 
 }  // namespace
 }  // namespace detail
 
-ServerName resolve_seeds(std::string_view text) {
-  if (text.find(',') == std::string_view::npos) return ServerName::resolve(text);
-  std::vector<std::string> entries;
-  boost::algorithm::split(entries, text, [](char character) { return character == ','; });
-  std::vector<Address> addresses;
-  for (const std::string& entry : entries)
-    std::ranges::copy(Address::resolve_all(entry), std::back_inserter(addresses));
-  return ServerName(std::move(addresses));
-}
+ServerName resolve_seeds(std::string_view text) { return ServerName::resolve(text); }
 
 ShardedSession::ShardedSession(Client& client, const ServerName& seeds, std::string_view service,
                                const ShardedSessionOptions& options)
