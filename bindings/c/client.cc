@@ -143,12 +143,21 @@ crpc_error* crpc_client_get_statistic(crpc_client* client, const char* name, uin
   });
 }
 
-crpc_error* crpc_client_format_metrics(crpc_client* client, char** text) {
+static crpc_error* format_statistics(crpc_client* client, char** text,
+                                     std::string (*format)(const crpc::Statistics&)) {
   return catch_errors([&] {
     *require_argument(text, "text") = nullptr;
-    *text = strdup(format_prometheus(require_argument(client, "client")->value.get_statistics()).c_str());
+    *text = strdup(format(require_argument(client, "client")->value.get_statistics()).c_str());
     if (*text == nullptr) throw std::bad_alloc();
   });
+}
+
+crpc_error* crpc_client_format_metrics(crpc_client* client, char** text) {
+  return format_statistics(client, text, crpc::format_prometheus);
+}
+
+crpc_error* crpc_client_format_slow_calls(crpc_client* client, char** text) {
+  return format_statistics(client, text, crpc::format_slow_calls);
 }
 
 void crpc_client_destroy(crpc_client* client) { crpc::c::destroy_handle(client); }

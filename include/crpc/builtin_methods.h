@@ -18,10 +18,12 @@ inline constexpr MethodId kStatisticsMethod = 0xFF01;
 /// Responds with format_connections of the busiest kMaxListedConnections connections. If there are more,
 /// a last line starts with "# " and their number.
 inline constexpr MethodId kConnectionsMethod = 0xFF02;
+/// Responds with format_slow_calls of Server::get_statistics.
+inline constexpr MethodId kSlowCallsMethod = 0xFF03;
 
 /// True for the methods that a draining server still answers.
 constexpr bool is_inspection_method(MethodId method) {
-  return method == kStatisticsMethod || method == kConnectionsMethod;
+  return method == kStatisticsMethod || method == kConnectionsMethod || method == kSlowCallsMethod;
 }
 
 /// Bounds the time that kConnectionsMethod spends formatting on an endpoint thread.

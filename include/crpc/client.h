@@ -25,6 +25,8 @@ struct ClientOptions {
   FaultOptions faults{};
   /// If empty, warnings and errors go to standard error.
   LogCallback log{};
+  /// Runs for the calls of every session.
+  ClientInterceptor client_interceptor{};
 };
 
 /// A client with its own endpoint threads. It has one connection per server and `connection_index`, and adds

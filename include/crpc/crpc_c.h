@@ -153,6 +153,8 @@ CRPC_NODISCARD crpc_error* crpc_client_set_credentials(crpc_client* client,
 CRPC_NODISCARD crpc_error* crpc_client_get_statistic(crpc_client* client, const char* name, uint64_t* value);
 /* Writes all of them in the Prometheus text format. The caller passes `text` to free. */
 CRPC_NODISCARD crpc_error* crpc_client_format_metrics(crpc_client* client, char** text);
+/* Writes the table of the latest slow calls, with their stages. The caller passes `text` to free. */
+CRPC_NODISCARD crpc_error* crpc_client_format_slow_calls(crpc_client* client, char** text);
 /* Completes every call with CRPC_STATUS_CLOSED and closes the connections. Unless it is called from a
  * callback, every callback has returned when it does. Sessions may outlive the client and refuse every call.
  */

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "crpc/callback.h"
+#include "crpc/client_call.h"
 #include "crpc/credentials.h"
 #include "crpc/fault_options.h"
 #include "crpc/method_options.h"
@@ -70,6 +71,9 @@ struct Tuning {
   /// Client: a server that has answered no probe for this long is down until its next packet. Untransmitted
   /// calls then go to another address, or fail unless they set CallOptions::wait_for_ready.
   Duration failure_timeout = std::chrono::milliseconds(250);
+  /// Statistics::slow_calls keeps the latest calls that took this long: at least 1 us. Duration::max() keeps
+  /// none.
+  Duration slow_call_threshold = std::chrono::milliseconds(10);
 };
 
 struct EndpointOptions {
@@ -88,6 +92,8 @@ struct EndpointOptions {
   ServiceName service_name{};
   /// Gets the denied calls and wrong keys that `log` gets as warnings (docs/security.md).
   SecurityEventCallback on_security_event{};
+  /// Runs for the outgoing calls of every session.
+  ClientInterceptor client_interceptor{};
 };
 
 /// Throws Error if a value is out of range or the credentials or a server's service name are missing.

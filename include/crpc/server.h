@@ -44,6 +44,8 @@ struct ServerOptions {
   ServiceName service_name{};
   /// Gets the denied calls and wrong keys that `log` gets as warnings (docs/security.md).
   SecurityEventCallback on_security_event{};
+  /// Runs for the calls of the sessions that the server's own endpoints open.
+  ClientInterceptor client_interceptor{};
 };
 
 /// A server with one address, several endpoint threads and a worker pool. Members are thread-safe,

@@ -55,6 +55,13 @@ struct ResponseSpace {
   std::size_t used_bytes = kUnused;
 };
 
+/// When a deferred or held call passed the stages that it has. For the SlowCallLog.
+struct StageTimes {
+  /// A worker or the log thread took the call.
+  TimePoint dispatch_time{};
+  TimePoint commit_time{};
+};
+
 /// The implementation behind ServerCall: on the dispatcher's stack at first, on the heap once moved.
 class CallContext {
  public:
@@ -65,6 +72,7 @@ class CallContext {
   virtual CallContext* defer_call() = 0;
   /// Ends the caller's use of the context if it returns true.
   virtual bool withhold_response(ResponseGroupId /*group_id*/, ByteView /*response*/) { return false; }
+  virtual void record_stage_times(const StageTimes& /*times*/) {}
   virtual bool is_cancelled() const = 0;
   virtual TimePoint get_time() const = 0;
 
@@ -216,6 +224,10 @@ class ServerCall {
 
   /// For adapters: returns the id of the caller's key.
   friend std::uint32_t get_key_id(const ServerCall& call) { return call.get_context().key_id; }
+  /// For adapters that queue a call.
+  friend void record_stage_times(ServerCall& call, const detail::StageTimes& times) {
+    call.get_context().record_stage_times(times);
+  }
   /// For adapters that forward a reply.
   void send_reply(const detail::Reply& reply) {
     const std::unique_ptr<std::byte[]> request_copy = std::move(request_copy_);

@@ -9,6 +9,7 @@
 
 #include "crpc/counter.h"
 #include "crpc/peer_statistics.h"
+#include "crpc/slow_calls.h"
 #include "crpc/statistics_table.h"
 #include "crpc/status.h"
 #include "crpc/types.h"
@@ -189,6 +190,8 @@ struct Statistics {
   PeerStatisticsTable peers;
   /// The threads of a Server or Client by index, with the name "server" or "client". Empty for an Endpoint.
   StatisticsTable<ThreadStatistics> threads;
+  /// The latest outgoing and incoming calls that took Tuning::slow_call_threshold or longer.
+  SlowCallLog slow_calls;
 
   Statistics& operator+=(const Statistics& other);
 };
@@ -198,5 +201,8 @@ std::string format_prometheus(const Statistics& statistics);
 /// Returns one text for several Servers, Clients or Endpoints, with each key of `components` as the label
 /// `component`. Their separate texts cannot be concatenated, because they would declare each metric twice.
 std::string format_prometheus(const std::map<std::string, Statistics>& components);
+/// Returns `statistics.slow_calls` as a table with a header, oldest first. Only the last column, the name of
+/// an incoming call's method, can contain spaces.
+std::string format_slow_calls(const Statistics& statistics);
 
 }  // namespace crpc

@@ -67,6 +67,7 @@ struct NodeOptions {
   Interceptor interceptor{};
   ServiceName service_name = ServiceName::make_unnamed();
   SecurityEventCallback on_security_event{};
+  ClientInterceptor client_interceptor{};
 };
 
 /// Runs for each endpoint of a node at every start, to register methods or open sessions.

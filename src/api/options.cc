@@ -89,6 +89,7 @@ void validate_options(const EndpointOptions& options) {
   check_range("idle_timeout", tuning.idle_timeout, 100ms, 24h);
   check_range("failure_timeout", tuning.failure_timeout, 10ms, 24h);
   check_range("give_up_timeout", tuning.give_up_timeout, 10ms, 24h);
+  check_range("slow_call_threshold", tuning.slow_call_threshold, 1us, Duration::max());
   check_range("dscp", tuning.dscp, 0, 63);
   validate_options(options.faults);
 }

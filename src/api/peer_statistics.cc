@@ -1,8 +1,15 @@
 #include "crpc/peer_statistics.h"
 
+#include <algorithm>
+#include <bit>
+#include <vector>
+
 namespace crpc {
 
 PeerStatistics& PeerStatistics::operator+=(const PeerStatistics& other) {
+  const std::uint64_t period = std::max(recent_period.get_value(), other.recent_period.get_value());
+  const RecentCalls calls = get_recent_calls(period);
+  const RecentCalls other_calls = other.get_recent_calls(period);
   failed_calls += other.failed_calls;
   queue_nanoseconds += other.queue_nanoseconds;
   client_nanoseconds += other.client_nanoseconds;
@@ -12,7 +19,39 @@ PeerStatistics& PeerStatistics::operator+=(const PeerStatistics& other) {
   latency_nanoseconds += other.latency_nanoseconds;
   for (std::size_t index = 0; index < kBucketCount; ++index)
     latency_buckets[index] += other.latency_buckets[index];
+  set_recent_calls(period, {calls.delay_nanoseconds + other_calls.delay_nanoseconds,
+                            calls.call_count + other_calls.call_count});
   return *this;
+}
+
+void PeerStatistics::count_refusal(TimePoint now) {
+  advance_period(now);
+  ++failed_calls;
+  ++latency_buckets.front();
+  recent_delay_offset += kFailureNanoseconds;
+}
+
+PeerStatistics::RecentCalls PeerStatistics::get_recent_calls(std::uint64_t period) const {
+  const std::uint64_t shift =
+      std::min<std::uint64_t>(period - std::min(period, recent_period.get_value()), 63);
+  // Another thread can read a total from before a change of the period, and its offset from after it.
+  const auto decay_sum = [shift](std::uint64_t sum) {
+    return static_cast<std::int64_t>(sum) < 0 ? 0 : sum >> shift;
+  };
+  return {decay_sum(latency_nanoseconds + recent_delay_offset),
+          decay_sum(count_calls() + recent_count_offset)};
+}
+
+void PeerStatistics::set_recent_calls(std::uint64_t period, const RecentCalls& calls) {
+  recent_period.set_value(period);
+  recent_delay_offset.set_value(calls.delay_nanoseconds - latency_nanoseconds);
+  recent_count_offset.set_value(calls.call_count - count_calls());
+}
+
+std::uint64_t PeerStatistics::count_calls() const {
+  std::uint64_t call_count = 0;
+  for (const Counter& count : latency_buckets) call_count += count;
+  return call_count;
 }
 
 PeerStatisticsTable& PeerStatisticsTable::operator=(PeerStatisticsTable other) {
@@ -26,14 +65,33 @@ void PeerStatisticsTable::visit_rows(const Visitor& visitor) const {
   for (const auto& [address, row] : rows_) visitor(address, row.service_name, *row.statistics);
 }
 
+std::size_t PeerStatisticsTable::count_rows() const {
+  const std::lock_guard lock(mutex_);
+  return rows_.size();
+}
+
+void PeerStatisticsTable::keep_slowest_rows(std::size_t row_count) {
+  const std::lock_guard lock(mutex_);
+  std::vector<decltype(rows_)::iterator> entries;
+  std::uint64_t period = 0;
+  for (auto entry = rows_.begin(); entry != rows_.end(); ++entry) {
+    entries.push_back(entry);
+    period = std::max(period, entry->second.statistics->recent_period.get_value());
+  }
+  std::ranges::stable_sort(entries, std::greater(), [period](const auto& entry) {
+    const auto calls = entry->second.statistics->get_recent_calls(period);
+    return std::bit_width(calls.delay_nanoseconds / (calls.call_count + 1));
+  });
+  for (std::size_t index = row_count; index < entries.size(); ++index) rows_.erase(entries[index]);
+}
+
 PeerStatisticsTable::Row* PeerStatisticsTable::find_row(const std::string& address,
                                                         std::string_view service_name) {
   for (auto [entry, end] = rows_.equal_range(address); entry != end; ++entry) {
     Row& row = entry->second;
     // A row without a name but with a successful call is that of a server that has none.
-    std::uint64_t call_count = 0;
-    for (const auto& count : row.statistics->latency_buckets) call_count += count;
-    const bool is_name_unknown = row.service_name.empty() && call_count == row.statistics->failed_calls;
+    const bool is_name_unknown =
+        row.service_name.empty() && row.statistics->count_calls() == row.statistics->failed_calls;
     if (service_name.empty() || is_name_unknown || row.service_name == service_name) return &row;
   }
   return nullptr;

@@ -26,7 +26,11 @@ std::string add_label(std::string labels, std::string_view name, std::string_vie
 class PrometheusWriter {
  public:
   void add_component(std::string_view name, const Statistics& statistics) {
-    components_.push_back({add_label("", "component", name), &statistics});
+    Component& component =
+        components_.emplace_back(Component{add_label("", "component", name), &statistics, statistics.peers});
+    const std::size_t peer_count = component.peers.count_rows();
+    component.peers.keep_slowest_rows(PeerStatisticsTable::kMaxExportedRowCount);
+    component.omitted_peer_count = peer_count - component.peers.count_rows();
   }
 
   std::string format_text() && {
@@ -71,6 +75,9 @@ class PrometheusWriter {
   struct Component {
     std::string labels;
     const Statistics* statistics;
+    /// A snapshot, so that all metrics list the same servers, and the table's mutex stays free.
+    PeerStatisticsTable peers;
+    std::size_t omitted_peer_count = 0;
   };
 
   template <class Values>
@@ -101,13 +108,11 @@ class PrometheusWriter {
               row);
     });
   }
-  // The snapshot keeps the table's mutex free while the text is formatted.
   static void visit_peers(const Component& component, const RowVisitor<PeerStatistics>& visitor) {
-    PeerStatisticsTable(component.statistics->peers)
-        .visit_rows(
-            [&](const std::string& address, const std::string& service_name, const PeerStatistics& row) {
-              visitor(add_label(add_label(component.labels, "peer", address), "service", service_name), row);
-            });
+    component.peers.visit_rows(
+        [&](const std::string& address, const std::string& service_name, const PeerStatistics& row) {
+          visitor(add_label(add_label(component.labels, "peer", address), "service", service_name), row);
+        });
   }
 
   void declare_metric(std::string name, std::string_view type, std::string_view description) {
@@ -218,6 +223,10 @@ class PrometheusWriter {
                                                         {"deferred", &row.deferred_nanoseconds}})
                      write_sample(add_label(labels, "phase", phase), convert_to_seconds(*counter));
                  });
+    declare_metric("omitted_peers", "gauge",
+                   "Servers whose series are omitted in favor of slower or failing ones");
+    for (const Component& component : components_)
+      write_sample(component.labels, component.omitted_peer_count);
   }
 
   std::vector<Component> components_;

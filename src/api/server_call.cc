@@ -29,6 +29,7 @@ class ObservedContext final : public detail::CallContext {
     context_ = context_->defer_call();
     return &CallContext::operator=(*context_);
   }
+  void record_stage_times(const detail::StageTimes& times) override { context_->record_stage_times(times); }
   bool is_cancelled() const override { return context_->is_cancelled(); }
   TimePoint get_time() const override { return context_->get_time(); }
 

@@ -90,6 +90,7 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   keys += other.keys;
   peers += other.peers;
   threads += other.threads;
+  slow_calls += other.slow_calls;
   return *this;
 }
 

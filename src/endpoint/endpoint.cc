@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/guarded_handler.h"
+#include "api/intercepting_session.h"
 #include "endpoint/complete_options.h"
 #include "endpoint/event_loop.h"
 #include "util/exit_detection.h"
@@ -54,7 +55,8 @@ void Endpoint::register_method(MethodId method, Handler handler, const MethodOpt
 }
 
 Session Endpoint::open_session(const ServerName& server, const SessionOptions& options) {
-  return Session(get_loop().open_session(server, options, false));
+  return detail::InterceptingSession::wrap_session(Session(get_loop().open_session(server, options, false)),
+                                                   loop_->options_.client_interceptor, options.service_name);
 }
 
 bool Endpoint::poll() { return get_loop().poll_once(); }

@@ -66,6 +66,7 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
     group->client_id = context_.client_id = group->client_id.value_or(context_.client_id);
   }
   context_.shares_thread = !wait_until_;
+  statistics_->slow_calls.start_recording(options_.tuning.slow_call_threshold, *context_.clock);
   client_.get_connections().set_wake_callback([waker = waker_] { waker->wake_endpoint(); });
   if (server_) {
     context_.listen_address = transport_->get_local_address();

@@ -80,6 +80,9 @@ void register_builtin_methods(Endpoint& endpoint, const ThreadGroup& threads) {
     call.respond(as_bytes(format_prometheus(threads.get_statistics()) +
                           EventLoop::get_current().format_extra_metrics()));
   });
+  endpoint.register_method(kSlowCallsMethod, [&threads](ServerCall call) {
+    call.respond(as_bytes(format_slow_calls(threads.get_statistics())));
+  });
   endpoint.register_method(kConnectionsMethod,
                            [&threads](ServerCall call) { answer_connections(std::move(call), threads); });
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "api/intercepting_session.h"
 #include "runtime/host.h"
 #include "runtime/proxy_session.h"
 #include "runtime/server_numbering.h"
@@ -13,7 +14,8 @@
 namespace crpc {
 
 struct Client::State {
-  explicit State(const ClientOptions& options) : threads("Client", options.thread_count, options.cpus) {}
+  explicit State(const ClientOptions& options)
+      : threads("Client", options.thread_count, options.cpus), interceptor(options.client_interceptor) {}
 
   /// Returns the thread that owns the connection to `server`. Unlike a hash, round-robin assignment
   /// balances the threads with few servers too.
@@ -30,6 +32,7 @@ struct Client::State {
   }
 
   detail::ThreadGroup threads;
+  ClientInterceptor interceptor;
   detail::Host* host = nullptr;
   bool is_ipv4_only = false;
   std::mutex mutex;
@@ -78,7 +81,9 @@ Session Client::open_session(const ServerName& server, const SessionOptions& opt
         "cannot open a session to {}: {}", server.to_string(),
         addresses.back().port == 0 ? "the port must be from 1 to 65535" : "this host has no IPv6"));
   }
-  return detail::make_proxy_session(state_->assign_thread(server, options.connection_index), server, options);
+  return detail::InterceptingSession::wrap_session(
+      detail::make_proxy_session(state_->assign_thread(server, options.connection_index), server, options),
+      state_->interceptor, options.service_name);
 }
 
 bool Client::is_inherited() const { return state_->threads.is_inherited(); }

@@ -559,7 +559,7 @@ void ClientThread::forward_call(CallRecord& record) {
 
 inline ClientSession& ClientThread::get_session(SessionTarget& target) {
   if (!target.session) [[unlikely]] {
-    target.session = get_endpoint().open_session(target.server, target.options);
+    target.session = Session(loop_.open_session(target.server, target.options, false));
     if (target.is_closed) target.session.close();
   }
   return *find_session(target);

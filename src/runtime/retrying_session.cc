@@ -2,6 +2,7 @@
 #include <new>
 
 #include "api/allocation_refusal.h"
+#include "api/intercepting_session.h"
 #include "api/refusal_delivery.h"
 #include "core/path/name_state.h"
 #include "crpc/typed.h"
@@ -385,6 +386,10 @@ void intrusive_ptr_release(RetriedCall* call) {
 Session make_retrying_session(const Session& session, const RetryOptions& options,
                               std::span<const MethodId> idempotent_methods) {
   validate_options(options);
+  if (const auto* outer = dynamic_cast<const detail::InterceptingSession*>(&session.get_backend())) {
+    return outer->replace_inner_session(
+        make_retrying_session(outer->get_inner_session(), options, idempotent_methods));
+  }
   return Session(std::make_shared<detail::RetryingSession>(session, options, idempotent_methods));
 }
 

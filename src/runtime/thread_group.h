@@ -25,7 +25,8 @@ EndpointOptions make_endpoint_options(const Options& options, std::size_t thread
                          .limits = options.limits,
                          .tuning = options.tuning,
                          .faults = options.faults,
-                         .log = options.log};
+                         .log = options.log,
+                         .client_interceptor = options.client_interceptor};
   result.faults.seed = derive_fault_seed(options.faults.seed, thread_index);
   return result;
 }

@@ -361,6 +361,7 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
   worker.claimed_count.store(worker.claimed_count.load(std::memory_order_relaxed) + 1,
                              std::memory_order_relaxed);
   ServerCall call = std::move(queued.call);
+  record_stage_times(call, {.dispatch_time = now});
   WorkerHandler& target = queued.handlers[worker_index];
   const TimePoint enqueue_time = batch.enqueue_time;
   // The worker was busy since the previous start if this call was already queued then.

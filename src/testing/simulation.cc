@@ -92,7 +92,8 @@ Node& Simulation::add_service(ServiceCallback on_start, const ServerOptions& ser
                                     .hardware = hardware,
                                     .interceptor = server_options.interceptor,
                                     .service_name = server_options.service_name,
-                                    .on_security_event = server_options.on_security_event});
+                                    .on_security_event = server_options.on_security_event,
+                                    .client_interceptor = server_options.client_interceptor});
 }
 
 void Simulation::set_default_link(const LinkOptions& options) { state_->network.set_default_link(options); }

@@ -45,7 +45,8 @@ VirtualNode::VirtualNode(VirtualNetwork& network, const testing::NodeOptions& op
                         .log = options.log,
                         .interceptor = options.interceptor,
                         .service_name = options.service_name,
-                        .on_security_event = options.on_security_event},
+                        .on_security_event = options.on_security_event,
+                        .client_interceptor = options.client_interceptor},
       thread_count_(options.thread_count),
       on_start_(std::move(on_start)) {
   validate_node_options(options);

@@ -91,6 +91,12 @@ TEST_F(ShardDiagnosisTest, StaleAddressDoesNotNameTheSeriesOfAnUnnamedServer) {
 }
 
 TEST_F(ShardDiagnosisTest, SessionWithAStaleAddressHasItsOwnSeries) {
+  // Among 400 shards, only one with a recent delay is sure to be exported.
+  slow_handler = [this](ServerCall call) {
+    get_slow_shard().consume_cpu_time(5ms, 0);
+    call.respond(ByteView());
+  };
+  ASSERT_TRUE(sessions[kSlowIndex].call_blocking(kDebit, ByteView()).is_ok());
   const Session session = client.open_session(get_slow_shard(), {.service_name = "shard/0"});
   ASSERT_EQ(session.call_blocking(kDebit, ByteView()).status, Status::kWrongService);
   Series counts = find_series(client.get_endpoint().get_statistics(), "crpc_peer_latency_seconds_count");
@@ -98,7 +104,7 @@ TEST_F(ShardDiagnosisTest, SessionWithAStaleAddressHasItsOwnSeries) {
     return fmt::format(R"({{peer="{}",service="{}"}})", get_slow_shard().get_address().to_string(),
                        service_name);
   };
-  EXPECT_EQ(counts[format_labels("shard/273")], 5);
+  EXPECT_EQ(counts[format_labels("shard/273")], 6);
   EXPECT_EQ(counts[format_labels("shard/0")], 1);
 }
 
@@ -310,7 +316,8 @@ TEST_F(DiagnosisTest, SeriesPerServerAreBoundedAndFollowTheServersInUse) {
   for (std::uint16_t port = 1; port <= 1100; ++port) call_port(port);
   wait_for_completion(calls.back());
   Series failures = find_series(get_client_statistics(), "crpc_peer_failed_calls_total");
-  EXPECT_EQ(failures.size(), 1025U);
+  EXPECT_EQ(get_client_statistics().peers.count_rows(), 1025U);
+  EXPECT_EQ(failures.size(), 64U);
   EXPECT_EQ(failures[R"({peer="other"})"], 76);
 
   sessions.clear();

@@ -325,5 +325,27 @@ TEST_F(ToolTest, PrintsStatisticsAndConnectionsOfAllThreads) {
   EXPECT_THAT(results.take_value(), HasResponse(""));
 }
 
+TEST_F(ToolTest, StatsListsSlowCalls) {
+  create_server({.tuning = {.slow_call_threshold = 1ms}});
+  const auto sleep_and_respond = [](ServerCall call) {
+    std::this_thread::sleep_for(5ms);
+    call.respond(ByteView{});
+  };
+  server->register_method(kCustom, sleep_and_respond, {.name = "007 \"a\"  \x1b[0m"});
+  server->start();
+  ASSERT_EQ(run_on_server("call", fmt::format("{} --text secret", kCustom)).exit_code, 0);
+  EXPECT_THAT(
+      run_on_server("stats", "--slow-calls").output,
+      AllOf(HasSubstr("handler="), HasSubstr(" 007 \"a\"  \\x1b[0m\n"), ::testing::Not(HasSubstr("secret"))));
+  const nlohmann::json call =
+      run_on_server("stats", "--slow-calls --json").parse_json().at("slow_calls").at(0);
+  EXPECT_EQ(call.at("method_name"), "007 \"a\"  \x1b[0m");
+  EXPECT_EQ(call.at("method"), std::to_string(kCustom));
+  EXPECT_GE(call.at("stages_us").at("handler"), 4900);
+  EXPECT_GE(call.at("latency_us"), call.at("stages_us").at("handler"));
+  EXPECT_EQ(run_on_server("stats", "--slow-calls --connections").exit_code, 2);
+  EXPECT_EQ(run_on_server("stats", "--slow-calls", "--insecure --timeout-ms 100").exit_code, 1);
+}
+
 }  // namespace
 }  // namespace crpc::test

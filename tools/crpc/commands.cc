@@ -174,6 +174,37 @@ Json parse_connections(const std::string& text) {
   return {{"connections", connections}, {"is_truncated", text.find("\n# ") != std::string::npos}};
 }
 
+/// `field` is a list such as "commit=20,handler=1".
+Json parse_stages(const std::string& field) {
+  Json stages = Json::object();
+  std::istringstream entries(field);
+  for (std::string name, value; std::getline(entries, name, '=') && std::getline(entries, value, ',');)
+    stages[name] = parse_field(value);
+  return stages;
+}
+
+Json parse_slow_calls(const std::string& text) {
+  std::istringstream lines(text);
+  std::string line;
+  std::getline(lines, line);
+  const auto header = split_rows(line);
+  Json calls = Json::array();
+  while (!header.empty() && std::getline(lines, line)) {
+    Json& call = calls.emplace_back();
+    std::istringstream fields(line);
+    for (const std::string& column : header[0]) {
+      std::string field;
+      column == "method_name" ? std::getline(fields.ignore(), field) : fields >> field;
+      // A method id stays text, because many JSON readers round a number of 64 bits.
+      const bool is_number = column == "calls" || column == "latency_us";
+      call[column] = column == "stages_us" ? parse_stages(field)
+                     : is_number           ? parse_field(field)
+                                           : Json(field);
+    }
+  }
+  return {{"slow_calls", calls}};
+}
+
 }  // namespace
 
 crpc::Credentials load_credentials(const Arguments& arguments) {
@@ -241,8 +272,14 @@ ExitCode run_call(const Arguments& arguments) {
 }
 
 ExitCode run_stats(const Arguments& arguments) {
-  const crpc::CallResult result = ServerConnection(arguments).call_method(
-      arguments.lists_connections ? crpc::kConnectionsMethod : crpc::kStatisticsMethod, "");
+  struct View {
+    crpc::MethodId method;
+    Json (*parse_text)(const std::string& text);
+    void (*print_text)(const std::string& text);
+  } view{crpc::kStatisticsMethod, parse_metrics, print_metrics};
+  if (arguments.lists_connections) view = {crpc::kConnectionsMethod, parse_connections, print_lines};
+  if (arguments.lists_slow_calls) view = {crpc::kSlowCallsMethod, parse_slow_calls, print_lines};
+  const crpc::CallResult result = ServerConnection(arguments).call_method(view.method, "");
   if (!result.is_ok()) {
     print_failure(arguments, result);
     return kCallFailed;
@@ -250,10 +287,10 @@ ExitCode run_stats(const Arguments& arguments) {
   const std::string text(crpc::as_text(result.response()));
   if (arguments.prints_json) {
     Json report = describe_result(result);
-    report.update(arguments.lists_connections ? parse_connections(text) : parse_metrics(text));
+    report.update(view.parse_text(text));
     print_json(report);
   } else {
-    arguments.lists_connections ? print_lines(text) : print_metrics(text);
+    view.print_text(text);
   }
   return kSuccess;
 }

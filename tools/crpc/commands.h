@@ -31,6 +31,7 @@ struct Arguments {
   std::string response_path;
 
   bool lists_connections = false;
+  bool lists_slow_calls = false;
 };
 
 /// Throws crpc::Error unless `arguments` has a valid key file or the opt-out.

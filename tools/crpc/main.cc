@@ -246,7 +246,10 @@ int run_command(int argc, char** argv, Arguments& arguments) {
   add_call_options(*call, arguments);
   CLI::App* stats =
       add_client_command(app, "stats", "Print a server's statistics as Prometheus text", arguments);
-  stats->add_flag("--connections", arguments.lists_connections, "List the connections and what limits each");
+  CLI::Option* connections = stats->add_flag("--connections", arguments.lists_connections,
+                                             "List the connections and what limits each");
+  stats->add_flag("--slow-calls", arguments.lists_slow_calls, "List the latest slow calls and their stages")
+      ->excludes(connections);
   CLI::App* keygen = add_command(app, "keygen", "Create a key file with mode 0600", arguments);
   keygen->add_option("file", arguments.key_path, "The file to create; it must not exist")->required();
   keygen->add_option("--name", arguments.key_name, "The identity of the key's holders");

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "core/client/stall_detector.h"
+#include "core/client/transmission_record.h"
 #include "core/transfer/range_scheduler.h"
 #include "core/transfer/reassembly.h"
 #include "crpc/detail/session_backend.h"
@@ -61,11 +62,14 @@ struct NewCall {
 };
 
 struct Call {
+  /// Cancellation compares ids modulo this, which one thread needs months to reach.
+  static constexpr CallId kIdModulus = CallId{1} << 48;
+
   /// Makes the record of a call that is detached from the start.
   Call() : deadline(TimePoint::max()), state(CallState::kDetached) {}
   [[gnu::always_inline]] Call(const NewCall& call, CallExtras* call_extras)
       : session(&call.session),
-        id(call.id),
+        id(call.id % kIdModulus),
         submit_time(call.submit_time),
         deadline(compute_deadline(call.options, call.submit_time)),
         request(call.submission.request.data()),
@@ -119,7 +123,8 @@ struct Call {
   }
 
   ClientSession* session = nullptr;
-  CallId id = 0;
+  CallId id : 48 = 0;
+  TransmissionRecord transmission;
   TimePoint submit_time;
   TimePoint deadline;
   /// In a block, the RequestEntry precedes these bytes and the metadata follows them.

@@ -470,6 +470,7 @@ void CallExchange::handle_frame(const DataFrame& frame, TimePoint now) {
   if (!call->is_completed || call->awaits_resolution()) {
     if (call->state != CallState::kPulling) {
       record_outcome(*call, now);
+      call->transmission.set_flag(TransmissionRecord::kFurtherRoundTrips);
       set_state(*call, CallState::kPulling);
       transfers_.start_pull(*call, frame, now);
     }

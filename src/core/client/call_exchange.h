@@ -27,7 +27,7 @@ class CallExchange {
       : queues_(queues),
         channel_(channel),
         context_(context),
-        delays_(std::move(peer_statistics)),
+        delays_(std::move(peer_statistics), context.statistics.slow_calls, channel.address),
         calls_(queues.get_slabs(), server_incarnation) {}
 
   // Admission.

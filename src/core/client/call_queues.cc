@@ -281,7 +281,7 @@ void CallQueues::deliver_failures(TimePoint now) {
     explain_missing_address(*call->session->peer, error);
     CRPC_ASSERT(!call->is_transmitted);
     PeerStatistics& peer_statistics = *call->session->peer->statistics;
-    count_completion(peer_statistics, error.status, now - call->submit_time);
+    count_completion(peer_statistics, statistics_.slow_calls, *call, error.status, now);
     add_duration(peer_statistics.queue_nanoseconds, now - call->submit_time);
     report_outcome(*call, describe_error(*call, error), true, now);
     release_session(*call->session);

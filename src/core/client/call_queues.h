@@ -47,6 +47,7 @@ class CallQueues {
     call.~DetachedCall();
     slabs_.free_block(context_.pool, &call, byte_count);
   }
+  SlowCallLog& get_slow_calls() const { return statistics_.slow_calls; }
   /// Returns the allocator of the endpoint's call records and requests.
   SlabPool& get_slabs() { return slabs_; }
   const SlabPool& get_slabs() const { return slabs_; }

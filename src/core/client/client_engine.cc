@@ -172,6 +172,7 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
                                        !check_limits(call.session, submission.request.size(), 1)) {
     CallError error = peer.health.record_refusal(context_.options.tuning.failure_timeout, now);
     explain_missing_address(peer, error);
+    if (peer.statistics) peer.statistics->count_refusal(now);
     if (down_server_calls_.size() >= context_.options.limits.max_queued_calls)
       return refuse_call(submission.method, std::move(call.callback), error);
     down_server_calls_.push_back(record_refusal(submission.method, std::move(call.callback), error));
@@ -255,12 +256,13 @@ void ClientEngine::schedule_abandonment(ClientSession& session, CallId id) {
 // instead.
 void ClientEngine::abandon_calls(TimePoint now) {
   const std::vector<Abandonment> abandonments = std::exchange(abandonments_, {});
+  constexpr CallId kAllIds = Call::kIdModulus;
   std::unordered_map<const ClientSession*, std::unordered_set<CallId>> ids_by_session;
   std::vector<ClientSession*> sessions;
   const auto add_id = [&](ClientSession* session, CallId id) {
     std::unordered_set<CallId>& ids = ids_by_session[session];
     if (ids.empty()) sessions.push_back(session);
-    ids.insert(id);
+    ids.insert(id == 0 ? kAllIds : id % Call::kIdModulus);
   };
   for (const auto& [session, id] : abandonments) {
     add_id(session, id);
@@ -271,7 +273,7 @@ void ClientEngine::abandon_calls(TimePoint now) {
     const auto entry = ids_by_session.find(call.session);
     if (entry == ids_by_session.end()) return std::nullopt;
     if (entry->second.erase(call.id) != 0) return kCallCancelled;
-    return entry->second.contains(0) ? std::optional(kSessionClosed) : std::nullopt;
+    return entry->second.contains(kAllIds) ? std::optional(kSessionClosed) : std::nullopt;
   };
   std::unordered_set<const Peer*> visited_peers;
   for (ClientSession* session : sessions) {

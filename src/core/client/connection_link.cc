@@ -67,7 +67,7 @@ inline void ConnectionLink::handle_ack(const AckHeader& ack, std::uint64_t packe
   delays.begin_datagram(arrival_time, now, has_gap);
   if (!ack_delay || is_reordered) return;
   const Duration network_rtt = arrival_time - send_time - *ack_delay;
-  delays.record_network_rtt(network_rtt);
+  delays.record_network_rtt(network_rtt, *ack_delay);
   scheduler.record_burst_lag(send_time, network_rtt, hold_duration, now);
 }
 

@@ -1,5 +1,7 @@
 #include "core/client/delay_recorder.h"
 
+#include "core/client/peer.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -11,6 +13,42 @@ Duration compute_uncovered_time(const Call& call, TimePoint now) {
 }
 
 }  // namespace
+
+void record_abnormal_call(PeerStatistics& statistics, SlowCallLog& slow_calls, const Call& call,
+                          Status status, TimePoint now, const DelayRecorder* recorder) {
+  const Duration latency = now - call.submit_time;
+  if (status != Status::kOk) ++statistics.failed_calls;
+  // A decline, and a call that the application ends, say nothing about the server.
+  if (status != Status::kOk && status != Status::kHandlerError && status != Status::kCancelled &&
+      status != Status::kClosed)
+    statistics.recent_delay_offset += PeerStatistics::kFailureNanoseconds;
+  if (!slow_calls.is_slow(latency) || !slow_calls.count_calls(&statistics, call.method, status, latency, now))
+    return;
+  SlowCall record{.peer = recorder != nullptr ? recorder->get_server_address()
+                                              : call.session->peer->routes.get_route().address,
+                  .service_name = call.session->options.service_name};
+  StageDivider divider(record, latency);
+  divider.add_stage(call.is_returned ? CallStage::kRequeued : CallStage::kClientQueue,
+                    call.is_transmitted ? call.transmission.get_queue_time() : latency);
+  if (recorder != nullptr) recorder->divide_round_trip(call, divider, now);
+  divider.add_stage(CallStage::kUnattributed);
+  slow_calls.store_call(record);
+}
+
+void DelayRecorder::divide_round_trip(const Call& call, StageDivider& divider, TimePoint now) const {
+  const bool was_deferred = call.transmission.has_flag(TransmissionRecord::kDeferred);
+  const TimePoint pending_time =
+      was_deferred ? static_cast<const DetachedCall&>(call).pending_time : TimePoint{};
+  if (is_receiving_) divider.add_stage(CallStage::kClientSocket, receive_delay_);
+  if (is_receiving_ || was_deferred) divider.add_stage(CallStage::kNetwork, network_rtt_);
+  if (pending_time != TimePoint{})
+    divider.add_stage(CallStage::kDeferred, (is_receiving_ ? arrival_time_ : now) - pending_time);
+  if (!is_receiving_) return;
+  if (!call.transmission.has_flag(TransmissionRecord::kFurtherRoundTrips) && !has_gap_)
+    return divider.add_stage(CallStage::kServer);
+  if (has_new_rtt_) divider.add_stage(CallStage::kServer, server_delay_);
+  if (call.request_bytes > kMaxSmallMessageBytes) divider.add_stage(CallStage::kNetwork);
+}
 
 void DelayRecorder::end_datagram() {
   is_receiving_ = false;
@@ -33,7 +71,8 @@ Duration DelayRecorder::record_stall_time(const CallWindow& window, Range sequen
   return stall_time;
 }
 
-void DelayRecorder::begin_deferral(const DetachedCall& call, TimePoint now) const {
+void DelayRecorder::begin_deferral(DetachedCall& call, TimePoint now) const {
+  call.transmission.set_flag(TransmissionRecord::kDeferred);
   if (call.extras == nullptr || !call.is_timed() || call.extras->is_deferred) [[likely]]
     return;
   attribute_round_trip(call, false, now);

@@ -3,8 +3,9 @@
 #include <bit>
 #include <memory>
 
+#include "api/stage_divider.h"
 #include "core/client/call_window.h"
-#include "crpc/peer_statistics.h"
+#include "crpc/statistics.h"
 
 namespace crpc::detail {
 
@@ -13,27 +14,41 @@ inline void add_duration(Counter& nanoseconds, Duration duration) {
   nanoseconds += static_cast<std::uint64_t>(std::max(duration, Duration::zero()).count());
 }
 
-[[gnu::always_inline]] inline void count_completion(PeerStatistics& statistics, Status status,
-                                                    Duration latency) {
-  const auto nanoseconds = static_cast<std::uint64_t>(std::max(latency, Duration::zero()).count());
+class DelayRecorder;
+
+/// `recorder` is that of the call's connection, or null if it has none.
+[[gnu::cold]] void record_abnormal_call(PeerStatistics& statistics, SlowCallLog& slow_calls, const Call& call,
+                                        Status status, TimePoint now, const DelayRecorder* recorder);
+
+[[gnu::always_inline]] inline void count_completion(PeerStatistics& statistics, SlowCallLog& slow_calls,
+                                                    const Call& call, Status status, TimePoint now,
+                                                    const DelayRecorder* recorder = nullptr) {
+  const auto nanoseconds =
+      static_cast<std::uint64_t>(std::max(now - call.submit_time, Duration::zero()).count());
   const auto bit_count =
       static_cast<std::size_t>(std::bit_width(nanoseconds >> PeerStatistics::kFirstBucketBits));
+  statistics.advance_period(now);
   ++statistics.latency_buckets[std::min((bit_count + 1) / 2, PeerStatistics::kBucketCount - 1)];
   statistics.latency_nanoseconds += nanoseconds;
-  if (status != Status::kOk) ++statistics.failed_calls;
+  if (status != Status::kOk || slow_calls.is_slow(now - call.submit_time)) [[unlikely]]
+    record_abnormal_call(statistics, slow_calls, call, status, now, recorder);
 }
 
 /// Attributes the time of one connection's calls to the client, the network, the server and deferred
-/// handlers: as sums in PeerStatistics, and in the CallTiming of each timed call. Nothing here affects
-/// control.
+/// handlers: as sums in PeerStatistics, in the CallTiming of each timed call, and in the SlowCallLog. Nothing
+/// here affects control.
 ///
 /// An ack states the server's delay only for the newest packet, which after a stall is the one that waited
 /// least. That gives the network's round-trip time, and every earlier packet that the ack delivers has spent
 /// the rest of its time in the server.
 class DelayRecorder {
  public:
-  explicit DelayRecorder(std::shared_ptr<PeerStatistics> statistics) : statistics_(std::move(statistics)) {}
+  /// `slow_calls` and `server_address` outlive the recorder.
+  DelayRecorder(std::shared_ptr<PeerStatistics> statistics, SlowCallLog& slow_calls,
+                const Address& server_address)
+      : statistics_(std::move(statistics)), slow_calls_(slow_calls), server_address_(server_address) {}
 
+  const Address& get_server_address() const { return server_address_; }
   PeerStatistics& get_statistics() const { return *statistics_; }
 
   /// These two enclose a datagram's frames and the packets that it settles. With `has_gap`, an earlier
@@ -47,7 +62,8 @@ class DelayRecorder {
   }
   void end_datagram();
   /// The current datagram has measured the round-trip time without the server's delay.
-  void record_network_rtt(Duration network_rtt) {
+  void record_network_rtt(Duration network_rtt, Duration server_delay) {
+    server_delay_ = server_delay;
     network_rtt_ = std::max(network_rtt, Duration::zero());
     has_new_rtt_ = true;
   }
@@ -79,7 +95,7 @@ class DelayRecorder {
   }
 
   /// `call` enters CallState::kPending.
-  void begin_deferral(const DetachedCall& call, TimePoint now) const;
+  void begin_deferral(DetachedCall& call, TimePoint now) const;
   /// `call` is answered or abandoned.
   void end_deferral(const DetachedCall& call, TimePoint now) const {
     if (call.state == CallState::kPending && !call.is_completed)
@@ -89,10 +105,12 @@ class DelayRecorder {
   [[gnu::always_inline]] void record_outcome(const Call& call, const Completion& completion,
                                              TimePoint now) const {
     if (!call.is_completed) [[likely]]
-      count_completion(*statistics_, completion.status, now - call.submit_time);
+      count_completion(*statistics_, slow_calls_, call, completion.status, now, this);
     if (call.extras != nullptr && call.is_timed()) [[unlikely]]
       complete_timing(call, completion.storage != nullptr, now);
   }
+  /// Adds the stages of a slow call that follow its first transmission.
+  void divide_round_trip(const Call& call, StageDivider& divider, TimePoint now) const;
 
  private:
   /// Counts as the server's the time for which calls were queued during its latest stall, and returns it.
@@ -102,7 +120,10 @@ class DelayRecorder {
   void attribute_round_trip(const Call& call, bool has_pulled_response, TimePoint now) const;
 
   std::shared_ptr<PeerStatistics> statistics_;
+  SlowCallLog& slow_calls_;
+  const Address& server_address_;
   Duration network_rtt_{};
+  Duration server_delay_{};
   Duration::rep request_count_ = 0;
   /// The requests that await the next round-trip time, and the sum of their times from transmission to
   /// answer.

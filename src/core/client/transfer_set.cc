@@ -396,6 +396,8 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
   if (!call.has_sequence()) {
     calls_.assign_sequence(call);
     if (call.is_timed()) call.record_transmission(builder.get_paced_time(), builder.get_time());
+    call.transmission = TransmissionRecord(builder.get_time() - call.submit_time);
+    call.transmission.set_flag(TransmissionRecord::kFurtherRoundTrips);
     call.is_transmitted = true;
     call.transfer->start_time = builder.get_time();
     LoadShedder::record_transmission(call, builder.get_time());

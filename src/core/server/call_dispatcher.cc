@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/stage_divider.h"
 #include "crpc/builtin_methods.h"
 #include "wire/frame_decoder.h"
 
@@ -24,6 +25,7 @@ inline TimePoint CallDispatcher::begin_run(RegisteredMethod& target) {
     context_.writer.flush_batches();
   }
   slow_handlers.begin_run(*target.statistics, admission_.get_time());
+  call_.run_time = slow_handlers.get_latest_reading();
   if (admission_.get_time() < target.next_sample_time) [[likely]]
     return {};
   return context_.clock->get_time();
@@ -42,7 +44,18 @@ inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t call_c
   if (sample_time != TimePoint{}) [[unlikely]]
     call_.record_sample(target, sample_time);
   admission_.record_run(target, call_count);
-  context_.thread->slow_handlers.end_run(*context_.clock, admission_.get_time());
+  SlowHandlerDetector& slow_handlers = context_.thread->slow_handlers;
+  const CallStage stage = slow_handlers.is_mixed() ? CallStage::kUnattributed : CallStage::kHandler;
+  slow_handlers.end_run(*context_.clock, admission_.get_time());
+  const TimePoint now = slow_handlers.get_latest_reading();
+  SlowCallLog& slow_calls = context_.thread->statistics.slow_calls;
+  if (!slow_calls.is_slow(now - admission_.get_arrival_time())) [[likely]]
+    return;
+  const IncomingCallTimes times{admission_.get_arrival_time(), call_.run_time, {}, now, stage};
+  if (response_count > 0)
+    record_slow_incoming_calls(slow_calls, call_, call_.method, Status::kOk, times, response_count);
+  if (const auto status = call_.get_other_status())
+    record_slow_incoming_calls(slow_calls, call_, call_.method, *status, times);
 }
 
 void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
@@ -52,6 +65,11 @@ void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
   }
   if (const RegisteredMethod* target = methods_.find_entry(method))
     target->statistics->count_calls(get_refusal_status(reason));
+  const TimePoint now = admission_.get_time();
+  if (SlowCallLog& slow_calls = context_.thread->statistics.slow_calls;
+      slow_calls.is_slow(now - admission_.get_arrival_time()))
+    record_slow_incoming_calls(slow_calls, call_, method, get_refusal_status(reason),
+                               {admission_.get_arrival_time(), now, {}, now});
 }
 
 inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Status status, TimePoint now) {
@@ -63,6 +81,10 @@ inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Statu
   statistics.count_calls(status);
   if (call.sample_time != TimePoint{})
     statistics.handler_time.record_duration(context_.clock->get_time() - call.sample_time);
+  if (SlowCallLog& slow_calls = context_.thread->statistics.slow_calls;
+      slow_calls.is_slow(now - call.lifetime.arrival_time)) [[unlikely]]
+    record_slow_incoming_calls(slow_calls, call, call.method, status,
+                               {call.lifetime.arrival_time, call.run_time, call.stage_times, now});
 }
 
 bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now) {

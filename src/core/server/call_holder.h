@@ -94,6 +94,8 @@ class HeldCalls {
 
   // For CallHolder::send_answers. Any order is correct; the order of hold_call takes the fewest datagrams.
 
+  /// Applies to the calls that follow, until send_answers returns.
+  void set_stage_times(const StageTimes& times) { stage_times_ = times; }
   /// Runs `respond` as the call's handler, which it may omit if the connection has ended. The ServerCall has
   /// the method, deadline and peer, but may lack the request and metadata. Reuse `respond`: its construction
   /// allocates.
@@ -107,6 +109,7 @@ class HeldCalls {
       : signal_(std::make_shared<AnswerSignal>(std::move(wake_socket))) {}
   ~HeldCalls() = default;
 
+  const StageTimes& get_stage_times() const { return stage_times_; }
   static CallContext* get_context(const ServerCall& call) { return call.context_; }
   static void release_context(ServerCall& call) {
     call.context_ = nullptr;
@@ -114,6 +117,7 @@ class HeldCalls {
   }
 
  private:
+  StageTimes stage_times_;
   std::shared_ptr<CallHolder> holder_;
   const std::shared_ptr<AnswerSignal> signal_;
 };

@@ -89,6 +89,7 @@ class DeferredCall final : public CallContext {
   void send_reply(const Reply& reply) override;
   void drop_call() noexcept override;
   CallContext* defer_call() override { return this; }
+  void record_stage_times(const StageTimes& times) override { stage_times = times; }
   bool is_cancelled() const override { return is_cancelled_.load(std::memory_order_relaxed); }
   TimePoint get_time() const override { return mailbox_->get_time(); }
 
@@ -122,8 +123,11 @@ class DeferredCall final : public CallContext {
   /// The start of the handler if the call is a sample of handler time, or else TimePoint{}.
   TimePoint sample_time;
   CallLifetime lifetime;
+  TimePoint run_time;
   /// Set if the handler threw after it moved the call.
   std::string exception_message;
+  /// Written by the thread that owns the call.
+  StageTimes stage_times;
 
  private:
   friend class ReplyMailbox;

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "api/stage_divider.h"
+
 namespace crpc::detail {
 
 HeldCallQueue::HeldCallQueue(CoreContext& context, ServerMemory& memory, ConnectionTable& connections,
@@ -135,8 +137,20 @@ inline void HeldCallQueue::release_calls(Run& run, HeldCallId first_id, std::uin
   resumed_target_->deferred_call_count -= call_count;
 }
 
+inline void HeldCallQueue::check_latency(const Run& run, Status status, std::uint32_t call_count) {
+  SlowCallLog& slow_calls = context_.thread->statistics.slow_calls;
+  // Without its connection, `call_` has another peer or none.
+  if (!slow_calls.is_slow(answer_time_ - run.lifetime.arrival_time) || resumed_connection_ == nullptr ||
+      resumed_connection_->id != run.connection_id) [[likely]]
+    return;
+  record_slow_incoming_calls(slow_calls, call_, run.method, status,
+                             {run.lifetime.arrival_time, run.hold_time, get_stage_times(), answer_time_},
+                             call_count);
+}
+
 void HeldCallQueue::finish_run(const Run& run) {
   if (run.success_count > 0) {
+    check_latency(run, Status::kOk, run.success_count);
     resumed_target_->record_deferred_success(
         {run.connection_id, run.lifetime.arrival_time, run.lifetime.deadline, run.success_count},
         answer_time_);
@@ -166,11 +180,13 @@ inline bool HeldCallQueue::select_connection(std::uint64_t connection_id) {
     const AckQueue::Serial ack_serial = run.ack_serial;
     const std::uint64_t sequence = run.first_sequence + (id - run.first_id);
     call_.set_held_call(run.method, run.lifetime);
+    call_.run_time = run.hold_time;
     if (call_.run_handler(handler, sequence, {})) [[likely]] {
       resumed_target_->statistics->count_calls(Status::kOk);
       ++runs_[run_index].success_count;
-    } else if (SideEntry* entry = connection.side_table.find_entry(sequence)) {
-      entry->was_held = true;
+    } else {
+      if (SideEntry* entry = connection.side_table.find_entry(sequence)) entry->was_held = true;
+      if (const auto status = call_.get_other_status()) check_latency(runs_[run_index], *status, 1);
     }
     connection.held_calls->acks.remove_call(ack_serial);
   }
@@ -212,7 +228,10 @@ void HeldCallQueue::answer_call(HeldCallId id, const Handler& respond) {
   const auto node = deferred_calls_.extract(id);
   CRPC_ASSERT(node);
   // It is empty if the connection had ended when the call became late.
-  if (ServerCall& call = node.mapped().call) context_.run_callback([&] { respond.forward_call(call); });
+  ServerCall& call = node.mapped().call;
+  if (!call) return;
+  record_stage_times(call, get_stage_times());
+  context_.run_callback([&] { respond.forward_call(call); });
 }
 
 void HeldCallQueue::abort_call(HeldCallId id) {
@@ -230,12 +249,14 @@ void HeldCallQueue::abort_call(HeldCallId id) {
     connections_.remove_connection(*connection);
   }
   // Without its connection, a dropped call sends nothing.
-  deferred_calls_.erase(id);
+  if (const auto node = deferred_calls_.extract(id); node && node.mapped().call)
+    record_stage_times(node.mapped().call, get_stage_times());
 }
 
 void HeldCallQueue::send_answers() {
   answer_time_ = context_.clock->get_time();
   if (get_holder() != nullptr) get_holder()->send_answers();
+  set_stage_times({});
   if (!has_queued_responses_.load()) return;
   std::vector<WithheldResponses> groups;
   {

@@ -87,6 +87,8 @@ class HeldCallQueue final : public HeldCalls {
   void release_calls(Run& run, HeldCallId first_id, std::uint32_t call_count);
   /// Follows the release of the last call of `run`.
   void finish_run(const Run& run);
+  /// Records `call_count` answered calls of `run` if they were slow.
+  void check_latency(const Run& run, Status status, std::uint32_t call_count);
   /// Releases the call `id`, and runs `handler` with it unless its connection has ended.
   void resume_call(std::size_t run_index, HeldCallId id, const Handler& handler);
   /// Writes the leading `calls` that one run holds, and advances `bytes` past their responses. Returns their

@@ -15,9 +15,8 @@ void InlineCall::send_reply(const Reply& reply) {
     progress_ = Progress::kAnswered;
     if (reply.status == Status::kPermissionDenied)
       context_.security.report_call(SecurityEventKind::kCallDenied, *this, method, reply.payload);
-    const Status status =
-        outcomes_.record_reply(method, sequence_, entry_, reply, start_time_, get_lifetime());
-    target_->statistics->count_calls(status);
+    status_ = outcomes_.record_reply(method, sequence_, entry_, reply, start_time_, get_lifetime());
+    target_->statistics->count_calls(status_);
   }
 }
 
@@ -31,6 +30,7 @@ CallContext* InlineCall::defer_call() {
   call.sequence = sequence_;
   call.entry = entry_;
   call.start_time = start_time_;
+  call.run_time = run_time;
   call.lifetime = get_lifetime();
   call.memory = {&mailbox_->get_account(),
                  {connection.client_id, method, call.request_storage != nullptr ? call.request.size() : 0},

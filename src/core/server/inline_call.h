@@ -105,6 +105,11 @@ class InlineCall final : public CallContext {
   /// Records the time of the latest call's handler: now or, if it was deferred, with its answer.
   void record_sample(RegisteredMethod& target, TimePoint sample_time);
 
+  /// Returns the status of the latest call's answer, if it has one for which run_handler returned false.
+  std::optional<Status> get_other_status() const {
+    return progress_ == Progress::kAnswered ? std::optional(status_) : std::nullopt;
+  }
+
   /// True if a handler of `call_method` has ever deferred a call.
   bool has_deferred(MethodId call_method) const { return deferring_methods_->contains(call_method); }
   void share_deferring_methods(DeferringMethods& methods) { deferring_methods_ = &methods; }
@@ -115,6 +120,9 @@ class InlineCall final : public CallContext {
   bool withhold_response(ResponseGroupId group_id, ByteView response) override;
   bool is_cancelled() const override { return false; }
   TimePoint get_time() const override { return context_.clock->get_time(); }
+
+  /// The latest clock reading before the call's first handler.
+  TimePoint run_time;
 
  private:
   enum class Progress : std::uint8_t { kRunning, kRespondedInWindow, kAnswered, kDeferred, kHeld };
@@ -128,6 +136,7 @@ class InlineCall final : public CallContext {
 
   std::uint64_t sequence_ = 0;
   Progress progress_ = Progress::kRunning;
+  Status status_ = Status::kOk;
   bool has_discard_flag_ = false;
   std::size_t small_message_limit_ = 0;
   /// A shorter response goes to the window.

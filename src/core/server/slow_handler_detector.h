@@ -37,6 +37,9 @@ class SlowHandlerDetector {
   void end_interval(const Clock& clock) {
     if (method_ != nullptr) end_interval(clock.get_coarse_time());
   }
+  TimePoint get_latest_reading() const { return start_time_; }
+  /// True if the current interval has handlers of several methods.
+  bool is_mixed() const { return is_mixed_; }
 
  private:
   /// Limits the readings to 1% of the thread's time (journal/diagnosis.md).

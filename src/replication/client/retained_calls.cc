@@ -131,8 +131,8 @@ void RetainedCalls::report_outcome(DetachedCall& call, const Completion& complet
                                    TimePoint now) {
   erase_call(deadlines_, call);
   if (!call.is_completed)
-    crpc::detail::count_completion(*call.session->peer->statistics, completion.status,
-                                   now - call.submit_time);
+    crpc::detail::count_completion(*call.session->peer->statistics, queues_.get_slow_calls(), call,
+                                   completion.status, now);
   if (call.is_timed()) {
     CallTiming& timing = call.extras->timing;
     timing.unattributed += std::max(now - call.submit_time - timing.get_total(), Duration::zero());
