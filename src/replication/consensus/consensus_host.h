@@ -19,7 +19,7 @@ enum class Lane : std::uint8_t {
 inline constexpr std::size_t kMaxEntryMessagesInFlight = 1024;
 inline constexpr std::size_t kMaxEntryBytesInFlight = std::size_t{8} << 20;
 inline constexpr std::size_t kMaxEntryBytes = std::size_t{8} << 20;
-inline constexpr std::size_t kSnapshotWindowChunks = 16;
+inline constexpr std::size_t kSnapshotWindowChunks = 4;
 inline constexpr std::size_t kMaxSnapshotChunkBytes = std::size_t{1} << 20;
 
 /// The host's name for a received request. Any value but the maximum.

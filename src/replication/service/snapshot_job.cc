@@ -100,7 +100,7 @@ class SnapshotJob {
   }
 
  private:
-  static constexpr std::size_t kMaxQueuedChunks = 8;
+  static constexpr std::size_t kMaxQueuedChunks = 2;
 
   bool has_room() const { return chunks_.size() < kMaxQueuedChunks || !context_.has_thread; }
   SnapshotChunk take_front() {
