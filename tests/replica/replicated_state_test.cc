@@ -33,14 +33,17 @@ struct StateHolder {
       kinds.push_back(detail::read_result(reader).kind);
     return kinds;
   }
-  detail::ResultKind apply_command(detail::ConnectionHandle handle, const detail::RunHeader& run,
-                                   std::string_view input) {
+  static ByteBuffer encode_command(const detail::RunHeader& run, std::string_view input) {
     ByteBuffer body;
     body.append_value(run);
     body.append_value(detail::OperationHeader{static_cast<std::uint32_t>(input.size()), 0, 1});
     body.append_value(std::uint64_t{kAppendMethod});
     body.append_bytes(as_bytes(input));
-    return apply_record(RecordKind::kCalls, handle, body.get_view()).at(0);
+    return body;
+  }
+  detail::ResultKind apply_command(detail::ConnectionHandle handle, const detail::RunHeader& run,
+                                   std::string_view input) {
+    return apply_record(RecordKind::kCalls, handle, encode_command(run, input).get_view()).at(0);
   }
   void open_connection() { apply_record(RecordKind::kOpen, 0, detail::SecretDigest{}); }
 
@@ -91,6 +94,33 @@ TEST(ReplicatedStateTest, TheFormatOfVersion1IsFixed) {
   EXPECT_EQ(snapshot.size(), 268);
   EXPECT_EQ(detail::extend_checksum(0, as_bytes(snapshot).first(snapshot.size() - 16)),
             10255236980166308180U);
+}
+
+// A primary applies an entry batch by batch, and a backup at once.
+TEST(ReplicatedStateTest, TheChecksumCoversOnlyTheResultsOfCommandsHoweverAnEntryIsDivided) {
+  ByteBuffer entry;
+  entry.append_value(detail::EntryHeader{detail::kEntryVersion, 1234});
+  StateHolder whole;
+  StateHolder divided;
+  for (StateHolder* holder : {&whole, &divided}) {
+    holder->machine.command_hook = [holder, &whole](Operation& command) {
+      if (as_text(command.get_input()) != "decline") return false;
+      command.decline(holder == &whole ? "one message" : "a different message");
+      return true;
+    };
+  }
+  for (const std::string_view input : {"a", "decline", "b", "c"}) {
+    const ByteBuffer body = StateHolder::encode_command({}, input);
+    detail::append_record(entry, RecordKind::kCalls, detail::kNoConnection, body.get_view());
+    if (input == "a") detail::append_record(entry, RecordKind::kOpen, 0, detail::SecretDigest{});
+    if (input == "b") detail::append_record(entry, RecordKind::kCalls, 99, body.get_view());
+    const std::uint64_t previous_checksum = divided.state.get_checksum();
+    divided.apply_command(detail::kNoConnection, {}, input);
+    EXPECT_NE(divided.state.get_checksum(), previous_checksum);
+  }
+  ByteBuffer results;
+  whole.state.apply_records(whole.state.begin_entry(entry.get_view()), results);
+  EXPECT_EQ(whole.state.get_checksum(), divided.state.get_checksum());
 }
 
 TEST(ReplicatedStateTest, ASnapshotRestoresEverythingInAnyChunks) {

@@ -23,7 +23,7 @@ enum class BatchOutcome : std::uint8_t {
   kUndecided,  ///< Its records are in an entry that another primary may commit.
 };
 
-/// The calls that one socket has received together. The socket writes their operations in the format of the
+/// The calls of one socket for one entry. The socket writes their operations in the format of the
 /// log, and the log thread writes their results.
 struct CallBatch {
   ByteBuffer records;
@@ -41,7 +41,7 @@ struct CallBatch {
 
 /// Passes the batches of one socket to the log thread and back, in order and without a lock. Each read of
 /// what the other side has written misses the cache, so the log thread prefetches in stages, for all rings at
-/// once.
+/// once. The socket may withdraw its last batch, to extend it, until the log thread has seen that batch.
 class BatchRing {
  public:
   static constexpr std::uint64_t kCapacity = 8192;
@@ -49,7 +49,9 @@ class BatchRing {
   struct Slot {
     CallBatch* batch;
     std::uint32_t record_bytes;
-    std::uint32_t call_count;
+    std::uint16_t call_count;
+    /// The number of received batches that it joins.
+    std::uint16_t exchange_count;
   };
 
   explicit BatchRing(std::shared_ptr<crpc::detail::AnswerSignal> answer_signal)
@@ -58,11 +60,19 @@ class BatchRing {
   // For the thread that runs the socket.
   std::uint64_t count_outstanding_batches() const { return submitted_count_ - reclaimed_count_; }
   /// Requires fewer than kCapacity outstanding batches.
-  void submit_batch(CallBatch& batch, std::size_t call_count) {
+  void submit_batch(CallBatch& batch, std::size_t call_count, std::size_t exchange_count) {
     slots_[submitted_count_ % kCapacity] = {&batch, static_cast<std::uint32_t>(batch.records.size()),
-                                            static_cast<std::uint32_t>(call_count)};
+                                            static_cast<std::uint16_t>(call_count),
+                                            static_cast<std::uint16_t>(exchange_count)};
     submitted_call_count_ += call_count;
-    published_submitted_count_.store(++submitted_count_);
+    submission_.store(++submitted_count_ | kWithdrawableBit);
+  }
+  /// Undoes the last submit_batch. Returns false if the log thread has seen that batch.
+  bool try_withdraw_batch() {
+    std::uint64_t expected_submission = submitted_count_ | kWithdrawableBit;
+    if (!submission_.compare_exchange_strong(expected_submission, submitted_count_ - 1)) return false;
+    submitted_call_count_ -= slots_[--submitted_count_ % kCapacity].call_count;
+    return true;
   }
   /// Returns true, once for each batch in order, if the log thread has given it back.
   bool reclaim_batch() {
@@ -73,38 +83,44 @@ class BatchRing {
 
   // For the log thread.
   [[gnu::always_inline]] void prefetch_slot() const {
-    crpc::detail::prefetch_for_read(&published_submitted_count_, 1);
+    crpc::detail::prefetch_for_write(&submission_, 1);
     crpc::detail::prefetch_for_read(&slots_[taken_count_ % kCapacity], 1);
   }
-  /// Returns the oldest batch that was not taken, or null.
+  /// Makes the submitted batches final, and visible to peek_slot.
+  void acquire_slots() {
+    if (submission_.load() == acquired_count_) return;
+    acquired_count_ = submission_.fetch_and(~kWithdrawableBit) & ~kWithdrawableBit;
+  }
+  /// Returns the oldest acquired batch that was not taken, or null.
   const Slot* peek_slot() const {
-    return taken_count_ == published_submitted_count_.load() ? nullptr : &slots_[taken_count_ % kCapacity];
+    return taken_count_ == acquired_count_ ? nullptr : &slots_[taken_count_ % kCapacity];
   }
   void take_slot() { taken_call_count_ += slots_[taken_count_++ % kCapacity].call_count; }
   std::uint64_t count_waiting_calls() const { return submitted_call_count_ - taken_call_count_; }
-  /// Marks the oldest taken batch as finished. Returns true if it is the first since return_batches.
-  bool finish_batch() {
-    if (finished_count_++ != returned_count_) return false;
+  [[gnu::always_inline]] void prefetch_return() const {
     crpc::detail::prefetch_for_write(&published_finished_count_, 1);
     crpc::detail::prefetch_for_write(answer_signal_.get(), sizeof(crpc::detail::AnswerSignal));
-    return true;
   }
+  /// Marks the oldest taken batch as finished.
+  void finish_batch() { ++finished_count_; }
   /// Gives the finished batches back, and wakes the socket.
   void return_batches() {
-    returned_count_ = finished_count_;
     published_finished_count_.store(finished_count_, std::memory_order_release);
     answer_signal_->raise_signal();
   }
 
  private:
+  static constexpr std::uint64_t kWithdrawableBit = std::uint64_t{1} << 63;
+
   const std::shared_ptr<crpc::detail::AnswerSignal> answer_signal_;
+  std::uint64_t acquired_count_ = 0;
   std::uint64_t taken_count_ = 0;
   std::uint64_t taken_call_count_ = 0;
   std::uint64_t finished_count_ = 0;
-  std::uint64_t returned_count_ = 0;
   alignas(64) std::uint64_t submitted_count_ = 0;
   std::uint64_t reclaimed_count_ = 0;
-  alignas(64) std::atomic<std::uint64_t> published_submitted_count_{0};
+  /// The number of submitted batches, with kWithdrawableBit until the log thread has acquired the last.
+  alignas(64) std::atomic<std::uint64_t> submission_{0};
   Counter submitted_call_count_;
   alignas(64) std::atomic<std::uint64_t> published_finished_count_{0};
   alignas(64) std::array<Slot, kCapacity> slots_{};

@@ -200,19 +200,45 @@ void CallQueue::submit_record(ServerCall& call, CallKind kind, RecordKind record
 inline void CallQueue::hold_call(ServerCall& call, QueuedCall queued_call) noexcept {
   queued_call.id = socket_.hold_call(call);
   open_batch_->calls.push_back(queued_call);
-  if (open_batch_->records.size() + open_batch_->queries.size() >= kFullBatchBytes ||
+  if (open_batch_->count_input_bytes() >= kFullBatchBytes ||
       open_batch_->calls.size() >= context_.serving.get_full_batch_call_count()) [[unlikely]]
     finish_batch();
 }
 
+void CallQueue::SocketBatch::take_calls(SocketBatch& other) {
+  for (QueuedCall& call : other.calls)
+    call.input_offset +=
+        static_cast<std::uint32_t>((call.kind == CallKind::kQuery ? queries : records).size());
+  calls.insert(calls.end(), other.calls.begin(), other.calls.end());
+  records.append_bytes(other.records.get_view());
+  queries.append_bytes(other.queries.get_view());
+  other.calls.clear();
+  other.records.truncate(0);
+  other.queries.truncate(0);
+}
+
+bool CallQueue::try_withdraw_batch() {
+  if (submitted_batches_.empty()) return false;
+  const SocketBatch& last = *submitted_batches_.back();
+  return last.count_input_bytes() + open_batch_->count_input_bytes() <= kFullBatchBytes &&
+         last.calls.size() + open_batch_->calls.size() <= context_.serving.get_full_batch_call_count() &&
+         ring_.try_withdraw_batch();
+}
+
+// A batch costs the log thread about ten cache misses, so the calls for one entry share one.
 void CallQueue::finish_batch() {
   if (!open_batch_ || open_batch_->calls.empty()) return;
   run_.method = last_query_method_ = nullptr;
   cached_connection_id_.reset();
-  open_batch_->expected_result_bytes =
-      std::min(open_batch_->results.capacity(), open_batch_->calls.size() * kExpectedResultBytes);
-  SocketBatch& batch = *submitted_batches_.emplace_back(std::move(open_batch_));
-  ring_.submit_batch(batch, batch.calls.size());
+  if (try_withdraw_batch()) {
+    submitted_batches_.back()->take_calls(*open_batch_);
+  } else {
+    open_batch_->exchange_count = 0;
+    submitted_batches_.push_back(std::move(open_batch_));
+  }
+  SocketBatch& batch = *submitted_batches_.back();
+  batch.expected_result_bytes = std::min(batch.results.capacity(), batch.calls.size() * kExpectedResultBytes);
+  ring_.submit_batch(batch, batch.calls.size(), ++batch.exchange_count);
   if (!context_.gather_signal.is_raised()) context_.gather_signal.raise_signal();
 }
 

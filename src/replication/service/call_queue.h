@@ -58,7 +58,12 @@ class CallQueue final : public crpc::detail::CallHolder {
     CallKind kind = CallKind::kCommand;
   };
   struct SocketBatch : CallBatch {
+    std::size_t count_input_bytes() const { return records.size() + queries.size(); }
+    /// Moves the calls of `other` to the end of this batch.
+    void take_calls(SocketBatch& other);
+
     alignas(64) std::vector<QueuedCall> calls;
+    std::size_t exchange_count = 0;
   };
   /// What a connection's open call has returned.
   struct Binding {
@@ -86,6 +91,8 @@ class CallQueue final : public crpc::detail::CallHolder {
   void submit_record(ServerCall& call, CallKind kind, RecordKind record_kind, ConnectionHandle handle,
                      ByteView body);
   void hold_call(ServerCall& call, QueuedCall queued_call) noexcept;
+  /// Withdraws the last submitted batch from the ring, if the calls of the open one fit into it.
+  bool try_withdraw_batch();
 
   void answer_batch(const SocketBatch& batch);
   void answer_current_call(ServerCall& call);

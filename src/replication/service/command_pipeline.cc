@@ -5,19 +5,17 @@
 namespace crpc::replication::detail {
 namespace {
 
-/// While entries are in flight, the next leaves this long after the last.
+/// While entries are in flight, the next leaves this long after the last, plus the time to apply the last. So
+/// the fixed cost of an entry takes a smaller part of the thread as the load grows.
 constexpr Duration kGatherInterval = std::chrono::microseconds(100);
-/// Otherwise each batch of the last entry but the first adds this much, up to that interval. So a lone call
-/// leaves at once, and a fast commit does not make a busy shard send many small entries.
-constexpr Duration kGatherDelayPerBatch = std::chrono::microseconds(20);
+/// Otherwise each exchange in the last entry but the first adds this much, up to that interval. So a lone
+/// call leaves at once, and a fast commit does not make a busy shard send many small entries.
+constexpr Duration kGatherDelayPerExchange = std::chrono::microseconds(20);
 /// An entry of this size takes no further batch.
 constexpr std::size_t kFullEntryBytes = std::size_t{64} << 10;
 /// The processor prefetches the rest of a long batch by itself.
-constexpr std::size_t kMaxPrefetchedBytes = 1024;
+constexpr std::size_t kMaxPrefetchedBytes = 2048;
 constexpr std::size_t kMaxRetainedResultBytes = 4 * kFullEntryBytes;
-/// StateMachine::prefetch_operation runs this far ahead. At the time of the append it was too early
-/// (journal/replicated-data-path.md).
-constexpr std::size_t kPrefetchDistanceBytes = 512;
 
 }  // namespace
 
@@ -82,10 +80,12 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
     taken_batches_.push_back({&local_batches_[taken_local_count_], nullptr});
     size.record_bytes += taken_batches_.back().batch->records.size();
     ++size.call_count;
+    ++size.exchange_count;
   }
   for (std::size_t ring_count = 0; ring_count < rings_.size(); ++ring_count) {
     BatchRing& ring = *rings_[next_ring_index_];
     next_ring_index_ = (next_ring_index_ + 1) % rings_.size();
+    ring.acquire_slots();
     while (const BatchRing::Slot* slot = ring.peek_slot()) {
       if (is_full()) {
         gather_signal_.raise_signal();
@@ -95,6 +95,7 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
       taken_batches_.push_back({slot->batch, &ring});
       size.record_bytes += slot->record_bytes;
       size.call_count += slot->call_count;
+      size.exchange_count += slot->exchange_count;
       crpc::detail::prefetch_for_read(slot->batch, 1);
       crpc::detail::prefetch_for_write(&slot->batch->results, 1);
     }
@@ -105,12 +106,12 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
 void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   if (now < get_gather_time()) return;
   const std::size_t first_index = taken_batches_.size();
-  const auto [record_bytes, call_count, is_full] = take_batches();
+  const auto [record_bytes, call_count, exchange_count, is_full] = take_batches();
   const std::size_t batch_count = taken_batches_.size() - first_index;
   if (batch_count == 0) return;
-  busy_gather_time_ = is_full ? now : now + kGatherInterval;
-  idle_gather_time_ =
-      std::min(busy_gather_time_, now + kGatherDelayPerBatch * static_cast<Duration::rep>(batch_count - 1));
+  busy_gather_time_ = is_full ? now : now + kGatherInterval + speed_.estimate_time(call_count);
+  idle_gather_time_ = std::min(
+      busy_gather_time_, now + kGatherDelayPerExchange * static_cast<Duration::rep>(exchange_count - 1));
   const auto first_batch = taken_batches_.end() - static_cast<std::ptrdiff_t>(batch_count);
   for (auto taken = first_batch; taken != taken_batches_.end(); ++taken) {
     for (const ByteBuffer* bytes : {&taken->batch->records, &taken->batch->queries})
@@ -157,20 +158,17 @@ void CommandPipeline::apply_entry(const CommittedEntry& committed) {
     finish_group(records);
   } else {
     const std::uint64_t previous_count = statistics_.commands_applied;
-    apply_without_calls(records);
+    state_.apply_records(records, results_);
+    results_.clear(kMaxRetainedResultBytes);
     record_speed(std::max<std::size_t>(statistics_.commands_applied - previous_count, 1));
   }
   checksums_.record_entry(committed.index, previous_time, state_);
 }
 
-void CommandPipeline::apply_without_calls(ByteView records) {
-  FieldReader upcoming(records);
-  for (ByteView current; !current.empty() || !upcoming.is_finished();) {
-    const ByteView next = read_records(upcoming, kPrefetchDistanceBytes);
-    state_.prefetch_records(next);
-    state_.apply_records(std::exchange(current, next), results_);
-    results_.clear(kMaxRetainedResultBytes);
-  }
+void CommandPipeline::prefetch_batch(const TakenBatch& taken) const {
+  crpc::detail::prefetch_for_write(taken.batch->results.data(), taken.batch->expected_result_bytes);
+  if (taken.ring != nullptr) taken.ring->prefetch_return();
+  state_.prefetch_queries(taken.batch->queries.get_view());
 }
 
 void CommandPipeline::finish_group(ByteView records) {
@@ -178,29 +176,17 @@ void CommandPipeline::finish_group(ByteView records) {
   groups_.pop_front();
   call_count_ -= group.call_count;
   FieldReader fields(records);
-  FieldReader upcoming(records);
-  std::size_t prefetched_count = 0;
-  std::size_t prefetched_bytes = 0;
-  for (std::size_t count = 0; count < group.batch_count; ++count) {
+  prefetch_batch(taken_batches_.front());
+  for (std::size_t remaining_count = group.batch_count; remaining_count-- > 0;) {
+    if (remaining_count > 0) prefetch_batch(taken_batches_[1]);
     CallBatch& batch = *taken_batches_.front().batch;
-    const std::size_t batch_bytes = batch.records.size() + batch.queries.size();
-    for (; prefetched_count < group.batch_count && prefetched_bytes < batch_bytes + kPrefetchDistanceBytes;
-         ++prefetched_count) {
-      const CallBatch& later = *taken_batches_[prefetched_count - count].batch;
-      crpc::detail::prefetch_for_write(later.results.data(), later.expected_result_bytes);
-      state_.prefetch_records(upcoming.read_bytes(later.records.size()));
-      state_.prefetch_queries(later.queries.get_view());
-      prefetched_bytes += later.records.size() + later.queries.size();
-    }
-    prefetched_bytes -= batch_bytes;
     state_.apply_records(fields.read_bytes(batch.records.size()), results_);
     batch.query_offset = results_.size();
     state_.run_queries(batch.queries.get_view(), group.wall_time, results_);
     batch.results.append_bytes(results_.get_view());
     results_.clear(kMaxRetainedResultBytes);
-    finish_oldest_batch(BatchOutcome::kApplied);
+    finish_oldest_batch(BatchOutcome::kApplied, remaining_count);
   }
-  return_batches();
   record_speed(group.call_count);
 }
 
@@ -210,16 +196,10 @@ void CommandPipeline::record_speed(std::size_t call_count) {
 }
 
 void CommandPipeline::abandon_batches(BatchOutcome outcome) {
-  while (!taken_batches_.empty()) finish_oldest_batch(outcome);
-  return_batches();
+  while (!taken_batches_.empty()) finish_oldest_batch(outcome, taken_batches_.size() - 1);
 }
 
-void CommandPipeline::return_batches() {
-  for (BatchRing* ring : finished_rings_) ring->return_batches();
-  finished_rings_.clear();
-}
-
-void CommandPipeline::finish_oldest_batch(BatchOutcome outcome) {
+void CommandPipeline::finish_oldest_batch(BatchOutcome outcome, std::size_t remaining_count) {
   const auto [batch, ring] = taken_batches_.front();
   taken_batches_.pop_front();
   batch->outcome = outcome;
@@ -227,7 +207,8 @@ void CommandPipeline::finish_oldest_batch(BatchOutcome outcome) {
   batch->epoch = epoch_;
   if (outcome != BatchOutcome::kApplied) batch->query_offset = 0;
   if (ring != nullptr) {
-    if (ring->finish_batch()) finished_rings_.push_back(ring);
+    ring->finish_batch();
+    if (remaining_count == 0 || taken_batches_.front().ring != ring) ring->return_batches();
     return;
   }
   const LocalBatch local_batch = std::move(local_batches_.front());

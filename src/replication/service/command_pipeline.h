@@ -78,6 +78,7 @@ class CommandPipeline {
   struct GroupSize {
     std::size_t record_bytes = 0;
     std::size_t call_count = 0;
+    std::size_t exchange_count = 0;
     /// Further batches are waiting.
     bool is_full = false;
   };
@@ -88,13 +89,13 @@ class CommandPipeline {
   /// Moves waiting batches to `taken_batches_` until they fill an entry.
   GroupSize take_batches();
   void apply_entry(const CommittedEntry& committed);
-  void apply_without_calls(ByteView records);
+  void prefetch_batch(const TakenBatch& taken) const;
   /// `records` are those of the oldest group's entry.
   void finish_group(ByteView records);
   void record_speed(std::size_t call_count);
   void abandon_batches(BatchOutcome outcome);
-  void finish_oldest_batch(BatchOutcome outcome);
-  void return_batches();
+  /// Wakes its socket unless the next taken batch is of the same ring and also among `remaining_count`.
+  void finish_oldest_batch(BatchOutcome outcome, std::size_t remaining_count);
 
   const Endpoint& clock_;
   Consensus& consensus_;
@@ -119,8 +120,6 @@ class CommandPipeline {
   ApplySpeed speed_;
   /// The last reading of the clock in apply_entries.
   TimePoint time_;
-  /// The rings that have finished batches and were not signalled yet.
-  std::vector<BatchRing*> finished_rings_;
   /// The state machine writes here, where no store misses the cache.
   ByteBuffer results_;
 

@@ -142,24 +142,6 @@ class OperationReader {
   FieldReader fields_;
 };
 
-/// Calls `visit(RecordHeader, ByteView body)` for each of `records`.
-template <class Visitor>
-void visit_records(ByteView records, Visitor visit) {
-  for (FieldReader fields(records); !fields.is_finished();) {
-    const auto header = fields.read_value<RecordHeader>();
-    visit(header, fields.read_bytes(header.body_bytes));
-  }
-}
-
-/// Returns the next whole records that have at least `min_bytes`, or all of them.
-inline ByteView read_records(FieldReader& fields, std::size_t min_bytes) {
-  const ByteView records = fields.get_remaining_bytes();
-  const auto count_read_bytes = [&] { return records.size() - fields.get_remaining_bytes().size(); };
-  while (!fields.is_finished() && count_read_bytes() < min_bytes)
-    fields.read_bytes(fields.read_value<RecordHeader>().body_bytes);
-  return records.first(count_read_bytes());
-}
-
 inline void append_record(ByteBuffer& output, RecordKind kind, ConnectionHandle handle, ByteView body = {}) {
   output.append_value(RecordHeader{kind, static_cast<std::uint32_t>(body.size()), handle});
   output.append_bytes(body);

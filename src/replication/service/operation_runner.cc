@@ -4,7 +4,6 @@
 
 #include <new>
 
-#include "replication/service/checksum.h"
 #include "util/exception_text.h"
 
 namespace crpc::replication {
@@ -53,10 +52,9 @@ inline void OperationRunner::run_operation(const OperationReader& reader, const 
 }
 
 std::uint64_t OperationRunner::apply_commands(ByteView operations, LogTime time, ByteBuffer& results,
-                                              std::uint64_t& checksum) {
+                                              ResultChecksum& checksum) {
   operation_.output_ = &results;
   operation_.time_ = time;
-  std::size_t checked_bytes = results.size();
   std::uint64_t command_count = 0;
   OperationReader reader(operations);
   for (; reader.read_operation(); ++command_count) {
@@ -64,14 +62,11 @@ std::uint64_t OperationRunner::apply_commands(ByteView operations, LogTime time,
                   [this](Operation& command) { state_machine_.apply_command(command); });
     if (operation_.kind_ == ResultKind::kSuccess) [[likely]]
       continue;
-    const ByteView bytes = results.get_view();
-    const std::size_t header_offset = operation_.result_offset_ - sizeof(ResultHeader);
-    checksum = extend_checksum(checksum, bytes.first(header_offset).subspan(checked_bytes));
-    checksum = extend_checksum(checksum, std::as_bytes(std::span(&operation_.kind_, 1)));
-    checksum = extend_checksum(checksum, bytes.subspan(operation_.result_offset_, sizeof(std::uint32_t)));
-    checked_bytes = bytes.size();
+    checksum.consume_results(results, operation_.result_offset_ - sizeof(ResultHeader));
+    checksum.value = extend_checksum(checksum.value, std::as_bytes(std::span(&operation_.kind_, 1)));
+    checksum.value = extend_checksum(
+        checksum.value, results.get_view().subspan(operation_.result_offset_, sizeof(std::uint32_t)));
   }
-  checksum = extend_checksum(checksum, results.get_view().subspan(checked_bytes));
   statistics_.commands_applied += command_count;
   return std::uint64_t{reader.sequence_offset} + 1;
 }

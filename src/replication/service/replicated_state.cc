@@ -9,6 +9,9 @@ namespace {
 
 /// A resolution reports no further call once its findings have this size.
 constexpr std::size_t kMaxFindingBytes = std::size_t{1} << 20;
+/// StateMachine::prefetch_operation runs this far ahead. At the time of the append it was too early
+/// (journal/replicated-data-path.md).
+constexpr std::ptrdiff_t kPrefetchDistanceBytes = 512;
 
 void reject_commands(ByteView operations, std::uint32_t error_code, std::string_view message,
                      ByteBuffer& results) {
@@ -26,58 +29,74 @@ ByteView ReplicatedState::begin_entry(ByteView entry) {
                             header.version, kEntryVersion));
   }
   time_ = std::max(time_, LogTime(Duration(header.time_ns)));
+  upcoming_records_ = fields;
   return fields.get_remaining_bytes();
 }
 
 void ReplicatedState::apply_records(ByteView records, ByteBuffer& results) {
-  visit_records(records, [&](const RecordHeader& header, ByteView bytes) {
-    FieldReader body(bytes);
-    switch (header.kind) {
-      case RecordKind::kCalls:
-        return apply_calls(header.handle, body, results);
-      case RecordKind::kOpen:
-        return open_connection(body, results);
-      case RecordKind::kResolve:
-        return resolve_calls(header.handle, body, results);
-      case RecordKind::kRelease:
-        if (authenticate_connection(header.handle, body) != nullptr) remove_connection(header.handle);
-        return append_result(results, {ResultKind::kSuccess, {}});
-      case RecordKind::kExpire:
-        remove_connection(header.handle);
-        return append_result(results, {ResultKind::kSuccess, {}});
-    }
-    throw Error(fmt::format("a log entry has a record of the unknown kind {}",
-                            static_cast<std::uint32_t>(header.kind)));
-  });
+  checksum_.offset = results.size();
+  for (FieldReader fields(records); !fields.is_finished();) {
+    const auto header = fields.read_value<RecordHeader>();
+    const ByteView body = fields.read_bytes(header.body_bytes);
+    prefetch_records(body.data() + body.size());
+    const std::size_t offset = results.size();
+    if (!apply_record(header, FieldReader(body), results)) [[unlikely]]
+      checksum_.consume_results(results, offset);
+  }
+  checksum_.consume_results(results, results.size());
 }
 
-void ReplicatedState::apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results) {
+inline bool ReplicatedState::apply_record(const RecordHeader& header, FieldReader body, ByteBuffer& results) {
+  switch (header.kind) {
+    case RecordKind::kCalls:
+      return apply_calls(header.handle, body, results);
+    case RecordKind::kOpen:
+      open_connection(body, results);
+      return false;
+    case RecordKind::kResolve:
+      resolve_calls(header.handle, body, results);
+      return false;
+    case RecordKind::kRelease:
+    case RecordKind::kExpire:
+      if (header.kind == RecordKind::kExpire || authenticate_connection(header.handle, body) != nullptr)
+        remove_connection(header.handle);
+      append_result(results, {ResultKind::kSuccess, {}});
+      return false;
+  }
+  throw Error(fmt::format("a log entry has a record of the unknown kind {}",
+                          static_cast<std::uint32_t>(header.kind)));
+}
+
+bool ReplicatedState::apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results) {
   const auto run = body.read_value<RunHeader>();
   const ByteView operations = body.get_remaining_bytes();
   if (handle == kNoConnection) {
     runner_.apply_commands(operations, time_, results, checksum_);
-    return;
+    return true;
   }
   Connection* connection = find_connection(handle);
-  if (connection == nullptr || connection->is_fenced) [[unlikely]]
-    return reject_commands(operations, kNotServingErrorCode, "the connection was resolved or has expired",
-                           results);
+  if (connection == nullptr || connection->is_fenced) [[unlikely]] {
+    reject_commands(operations, kNotServingErrorCode, "the connection was resolved or has expired", results);
+    return false;
+  }
   CompletionRecords& records = connection->records;
   record_bytes_ -= records.get_size();
   records.acknowledge_calls(run.acknowledged_sequence);
-  if (records.get_size() > kMinRecordBytes && record_bytes_ + records.get_size() > kSharedRecordBytes)
-      [[unlikely]] {
+  const bool has_room =
+      records.get_size() <= kMinRecordBytes || record_bytes_ + records.get_size() <= kSharedRecordBytes;
+  if (has_room) [[likely]] {
+    const std::size_t offset = results.size();
+    const std::uint64_t sequence_count = runner_.apply_commands(operations, time_, results, checksum_);
+    records.store_run(run.first_sequence, sequence_count, operations, results.get_view().subspan(offset));
+  } else {
     reject_commands(operations, 0,
                     fmt::format("the connection has {} bytes of unacknowledged commands and results, and all "
                                 "connections together have over {}",
                                 records.get_size(), kSharedRecordBytes),
                     results);
-  } else {
-    const std::size_t offset = results.size();
-    const std::uint64_t sequence_count = runner_.apply_commands(operations, time_, results, checksum_);
-    records.store_run(run.first_sequence, sequence_count, operations, results.get_view().subspan(offset));
   }
   record_bytes_ += records.get_size();
+  return has_room;
 }
 
 void ReplicatedState::open_connection(FieldReader body, ByteBuffer& results) {
@@ -121,16 +140,18 @@ ReplicatedState::Connection* ReplicatedState::authenticate_connection(Connection
   return connection != nullptr && connection->digest == digest ? connection : nullptr;
 }
 
-void ReplicatedState::prefetch_records(ByteView records) {
-  visit_records(records, [this](const RecordHeader& header, ByteView bytes) {
-    if (header.kind != RecordKind::kCalls) return;
-    FieldReader body(bytes);
+void ReplicatedState::prefetch_records(const std::byte* position) {
+  while (!upcoming_records_.is_finished() &&
+         upcoming_records_.get_remaining_bytes().data() - position < kPrefetchDistanceBytes) {
+    const auto header = upcoming_records_.read_value<RecordHeader>();
+    FieldReader body(upcoming_records_.read_bytes(header.body_bytes));
+    if (header.kind != RecordKind::kCalls) continue;
     body.read_value<RunHeader>();
     const Connection* connection = find_connection(header.handle);
     crpc::detail::prefetch_for_write(connection, connection != nullptr ? sizeof(CompletionRecords) : 0);
     runner_.prefetch_operations(body.get_remaining_bytes());
-    if (connection != nullptr) connection->records.prefetch_ends(2 * bytes.size());
-  });
+    if (connection != nullptr) connection->records.prefetch_ends(std::size_t{2} * header.body_bytes);
+  }
 }
 
 std::vector<ConnectionHandle> ReplicatedState::list_connections() const {
@@ -143,7 +164,7 @@ std::vector<ConnectionHandle> ReplicatedState::list_connections() const {
 
 void ReplicatedState::write_snapshot(SnapshotWriter& writer) const {
   writer.write_message(std::int64_t{time_.time_since_epoch().count()});
-  writer.write_message(checksum_);
+  writer.write_message(checksum_.value);
   writer.write_message(last_handle_);
   writer.write_message(std::uint64_t{connections_.size()});
   for (const ConnectionHandle handle : list_connections()) {
@@ -158,7 +179,7 @@ void ReplicatedState::write_snapshot(SnapshotWriter& writer) const {
 
 void ReplicatedState::read_snapshot(SnapshotReader& reader) {
   time_ = LogTime(Duration(reader.read_message<std::int64_t>()));
-  checksum_ = reader.read_message<std::uint64_t>();
+  checksum_.value = reader.read_message<std::uint64_t>();
   last_handle_ = reader.read_message<ConnectionHandle>();
   connection_cache_ = {};
   connections_.clear();

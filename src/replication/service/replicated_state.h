@@ -24,19 +24,19 @@ class ReplicatedState {
 
   /// Takes the time of `entry`, and returns its records. Throws Error if it has an unknown version.
   ByteView begin_entry(ByteView entry);
-  /// Appends the results. Throws std::bad_alloc, and Error for a malformed record; the state is then invalid.
+  /// Applies the next `records` of that entry, and prefetches for the following ones. Appends the results.
+  /// Throws std::bad_alloc, and Error for a malformed record; the state is then invalid.
   void apply_records(ByteView records, ByteBuffer& results);
   void run_queries(ByteView operations, LogTime time, ByteBuffer& results) {
     runner_.run_queries(operations, std::max(time, time_), results);
   }
-  void prefetch_records(ByteView records);
   void prefetch_queries(ByteView operations) const { runner_.prefetch_operations(operations); }
 
   void write_snapshot(SnapshotWriter& writer) const;
   void read_snapshot(SnapshotReader& reader);
 
   LogTime get_time() const { return time_; }
-  std::uint64_t get_checksum() const { return checksum_; }
+  std::uint64_t get_checksum() const { return checksum_.value; }
   std::size_t get_record_bytes() const { return record_bytes_; }
   std::size_t count_connections() const { return connections_.size(); }
   bool has_connection(ConnectionHandle handle) const { return connections_.contains(handle); }
@@ -54,7 +54,12 @@ class ReplicatedState {
     Connection* connection = nullptr;
   };
 
-  void apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results);
+  /// Prefetches for the entry's records that start before a fixed distance after `position`.
+  void prefetch_records(const std::byte* position);
+  /// Returns whether the results are those of the state machine, which the checksum covers.
+  bool apply_record(const RecordHeader& header, FieldReader body, ByteBuffer& results);
+  /// Returns false if it has rejected the commands.
+  bool apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results);
   void open_connection(FieldReader body, ByteBuffer& results);
   void resolve_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results);
   void remove_connection(ConnectionHandle handle);
@@ -64,8 +69,10 @@ class ReplicatedState {
 
   StateMachine& state_machine_;
   OperationRunner runner_;
+  /// The records of the current entry that prefetch_records has not seen.
+  FieldReader upcoming_records_{{}};
   LogTime time_{};
-  std::uint64_t checksum_ = 0;
+  ResultChecksum checksum_;
   ConnectionHandle last_handle_ = kNoConnection;
   std::unordered_map<ConnectionHandle, Connection> connections_;
   /// A direct-mapped cache of `connections_`, whose lookup costs a division and two cache misses.
