@@ -9,6 +9,16 @@
 namespace crpc::testing {
 namespace {
 
+// All outstanding calls together need 77 ms of the link, and their timeout is 100 ms.
+TEST(KnownIssue, ThousandSendersOnASlowLinkTimeNoCallOut) {
+  Star star;
+  star.start_server({.faults = kStandardLoss}, {.ingress_bits_per_second = 250e6});
+  for (int index = 0; index < 1000; ++index)
+    star.add_client({272, 32, {.timeout = 100ms}}).start_closed_loop(8);
+  ASSERT_GT(star.measure_goodput(1s, 500ms), 60'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0), "count_failures");
+}
+
 // At 90% load, a queue that arises by chance becomes an overload.
 TEST(KnownIssue, TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity) {
   const auto compute_failure_fraction = [](Duration timeout) {
