@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "consensus/shard_fixture.h"
 
 namespace crpc::replication::detail::simulation {
@@ -168,6 +170,35 @@ TEST_F(ShardRecoveryTest, FirstRecordCreatesNoShardAfterAllReplicasAreLost) {
     start_all_processes();
     expect_refusal_until_recovery("the store was restored from a backup");
   }
+}
+
+/// A rollback of whole disks changes no inode and no store id, so it looks like a crash at an earlier time.
+class KnownIssueShardRecoveryTest : public ShardRecoveryTest {
+ protected:
+  void expect_no_violation() {
+    try {
+      run_for(seconds(3));
+    } catch (const Violation& violation) {
+      ADD_FAILURE() << violation.what();
+    }
+  }
+};
+
+TEST_F(KnownIssueShardRecoveryTest, RecentSnapshotsOfAllDisksAllowNoColdStart) {
+  options.has_disks = true;
+  start_shard();
+  const std::vector<DiskImage> images = save_all_disks();
+  commit_command();
+  restart_from_images(images);
+  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "lost-entry");
+}
+
+TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreCreatesNoShardAfterAllReplicasAreLost) {
+  start_shard();
+  for (const std::size_t node_index : {kA, kB, kC}) shard->kill_process(node_index);
+  shard->get_store().overwrite_records(kService, {shard->get_written_records().front()});
+  start_all_processes();
+  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "two-primaries");
 }
 
 TEST_F(ShardRecoveryTest, BackupOfAStoppedShardAndOfItsStoreAllowsNoColdStart) {
