@@ -48,7 +48,7 @@ CallRecord& CallHistory::add_call(SessionRecord& session, CallPlan plan, TimePoi
     }
   }
   return calls_.emplace_back(
-      CallRecord{index, &session, plan, deadline, cluster_.get_local_time(*session.server)});
+      CallRecord{index, &session, plan, deadline, cluster_.get_local_time(*session.client.machine)});
 }
 
 CallRecord* CallHistory::find_call(MethodId method, ByteView request_prefix) {

@@ -77,7 +77,7 @@ struct CallRecord {
   CallPlan plan;
   /// On the client's clock.
   TimePoint deadline;
-  /// On the server's clock.
+  /// On the client's clock.
   TimePoint submit_time;
   CallId id = 0;
   bool is_cancelled = false;

@@ -52,6 +52,15 @@ TEST(SimulationRegressionTest, LateCopyOfAHelloStaysWithinMaxConnections) {
   EXPECT_EQ(run_seed(890074193).violation, "");
 }
 
+TEST(SimulationRegressionTest, CopyOfAReplyHasNoFragmentOfAnExpiredResponse) {
+  EXPECT_EQ(run_seed(5961).violation, "");
+}
+
+TEST(SimulationRegressionTest, SilenceIsMeasuredOnTheClockOfTheClient) {
+  EXPECT_EQ(run_seed(18702).violation, "");
+  EXPECT_EQ(run_seed(125993).violation, "");
+}
+
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
   std::uint64_t previous_digest = 0;
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {
