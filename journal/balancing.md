@@ -15,7 +15,7 @@ The ordered policy uses the same members, but only for retries and while its own
 | Balance a host name by default | Released programs rely on one server at a time. |
 | Balance streams | A stream has its state on one server. All its calls, also opens and probes, now carry a role that keeps them on the owner. |
 
-**Cost.** core/client and core/path grew by about 500 lines, against the aim of shrinking them. Two addresses of one server count as two servers, so it can get twice a session's slots.
+**Cost.** core/client and core/path grew by about 500 lines, against the aim of shrinking them. At first, two addresses of one server counted as two servers, so it could get [twice a session's slots](bug-two-addresses-double-the-slots.md).
 
 Measured on three processes over loopback, with a Python client on a loaded machine, in single runs:
 

@@ -1,17 +1,24 @@
-# Open: two addresses of one server double a session's slots
+# Two routes to one server doubled a session's slots
 
-**Found by** the model that built [balancing](balancing.md).
+**Found by** the model that built [balancing](balancing.md), and independently by `tests/chaos/run api --seed 3`, which reported `slots_exceeded` in two of its runs.
 
-**Symptom.** A balanced session with 4 slots has 8 calls on a server that its name lists under two addresses, as a dual-stack host name does. Promise 3 allows 4 on each server.
-By the code, a session with the default policy can do the same with its retries, and while it avoids a failing address.
+**Symptom.** A balanced session with 4 slots had 8 calls on a server that its name lists under two addresses, as a dual-stack host name does. Promise 3 allows 4 on each server.
+A session with the default policy needed no second address of the server: it sent calls to the standby's member while the primary failed, and then moved there itself.
+In the failed record, calls that had been queued for 360 ms ran on the same server as newer ones of their session, and after them. Tests in virtual time showed 7 calls on 4 slots.
 
-The server's limits hold: it sees two connections, as from two clients. The session only gets two shares of what the server divides by connection.
+The server's limits held: it saw two connections, as from two clients. The session only got two shares of what the server divides by connection.
 
-**Cause.** `AddressBalancer` has one member session for each address, and each member counts its slots by itself.
+**Cause.** `AddressBalancer` has one member session for each address, and each member counted its slots by itself.
 
-**Not built.** Ranking a member last once its server's incarnation equals another's comes too late: the calls that were queued during the handshake leave when it ends. It would also keep a retry from the
-second path to that server. Members with equal incarnations must share one `SlotUsage`, and a freed slot must wake each of them, which changes the path of every small call.
+**Rejected.** Ranking a member last once its server's incarnation equals another's comes too late: the calls that were queued during the handshake leave when it ends.
+One `SlotUsage` for all members with equal incarnations, where a freed slot wakes each of them, would change the path of every small call.
 
-**Test.** `KnownIssueServerAliasTest.TwoAddressesOfOneServerShareTheSlotsOfASession`.
+**Fix.** At each WELCOME that changes a member's server, `AddressBalancer::assign_servers` lets one member take slots on that server: the owner, or else the one with the best rank.
+Its limit excludes what the others still hold there. Their share can only fall, so the balancer's check every 10 ms suffices to return it, and the path of a small call is unchanged.
+Shared credits are summed over the members when a transfer takes one.
+
+**Cost.** A retry no longer takes a second path to the server that the owner uses. The streams of a balanced session still have the owner's slots, beside those of the members.
+
+**Tests.** `SharedServerTest`.
 
 `crpc-simulate --routing` now balances some sessions on every third seed, and 6,000 fresh seeds pass. It checks promises 1 and 2; the simulator that checks slots on the wire opens no balanced session.

@@ -9,6 +9,16 @@ namespace {
 /// A search compares this many healthy members at most, so its cost does not grow with the name.
 constexpr std::size_t kMaxCandidateCount = 8;
 
+/// As ClientSession::get_usage, but returns null instead of adding an entry.
+const SlotUsage* find_usage(const ClientSession& session, std::uint64_t server_incarnation) {
+  const Peer& peer = *session.peer;
+  if (server_incarnation == peer.server_incarnation) return &session.usage;
+  const auto server = peer.former_usage.find(server_incarnation);
+  if (server == peer.former_usage.end()) return nullptr;
+  const auto entry = server->second.find(session.index);
+  return entry != server->second.end() ? &entry->second : nullptr;
+}
+
 }  // namespace
 
 AddressBalancer::AddressBalancer(CoreContext& context, CallQueues& queues, ConnectionPool& connections,
@@ -65,10 +75,67 @@ void AddressBalancer::update_addresses() {
     if (member.session == &owner_) return std::size_t{0};
     return member.is_listed ? positions[member.address] : SIZE_MAX;
   });
+  assign_servers(context_.clock->get_recent_time());
   name_version_ = version;
 }
 
+void AddressBalancer::assign_servers(TimePoint now) {
+  std::map<std::uint64_t, std::vector<ClientSession*>> sessions_by_server;
+  std::map<std::uint64_t, const Member*> best_members;
+  for (const Member& member : members_) {
+    const Peer& peer = *member.session->peer;
+    if (peer.server_incarnation == 0) continue;
+    sessions_by_server[peer.server_incarnation].push_back(member.session);
+    for (const auto& [incarnation, usage_by_session] : peer.former_usage) {
+      if (const SlotUsage* usage = find_usage(*member.session, incarnation);
+          usage != nullptr && usage->slot_count > 0)
+        sessions_by_server[incarnation].push_back(member.session);
+    }
+    // The owner is never redundant, because most of its calls bypass the balancer.
+    const Member*& best = best_members[peer.server_incarnation];
+    if (best == nullptr ||
+        (best->session != &owner_ && get_address_rank(member, now) < get_address_rank(*best, now)))
+      best = &member;
+  }
+  std::erase_if(sessions_by_server, [](const auto& entry) { return entry.second.size() == 1; });
+  shared_servers_ = std::move(sessions_by_server);
+  for (const Member& member : members_) {
+    ClientSession& session = *member.session;
+    const auto best = best_members.find(session.peer->server_incarnation);
+    session.shares_server = !shared_servers_.empty();
+    session.is_redundant = best != best_members.end() && best->second != &member;
+    session.update_slot_limit();
+    CallQueues::update_readiness(session);
+  }
+  for (const Member& member : members_) {
+    if (member.session->get_ready_call() != nullptr) connections_.schedule_peer(*member.session->peer, now);
+  }
+}
+
+SlotUsage AddressBalancer::sum_sibling_usage(const ClientSession& session,
+                                             std::uint64_t server_incarnation) const {
+  SlotUsage sum;
+  const auto entry = shared_servers_.find(server_incarnation);
+  if (entry == shared_servers_.end()) return sum;
+  for (const ClientSession* sibling : entry->second) {
+    const SlotUsage* const usage = find_usage(*sibling, server_incarnation);
+    if (sibling == &session || usage == nullptr) continue;
+    sum.slot_count += usage->slot_count;
+    sum.shared_credit_count += usage->shared_credit_count;
+  }
+  return sum;
+}
+
+SlotUsage ClientSession::sum_sibling_usage(std::uint64_t server_incarnation) const {
+  return balancer->sum_sibling_usage(*this, server_incarnation);
+}
+
 AddressBalancer::Rank AddressBalancer::get_rank(const Member& member, TimePoint now) const {
+  const Rank rank = get_address_rank(member, now);
+  return member.session->is_redundant && rank <= Rank::kFailing ? Rank::kUnlisted : rank;
+}
+
+AddressBalancer::Rank AddressBalancer::get_address_rank(const Member& member, TimePoint now) const {
   const Peer& peer = *member.session->peer;
   // The owner's RouteSelector decides when a silent server is left.
   if (member.session != &owner_) {
@@ -128,7 +195,7 @@ void AddressBalancer::move_queued_calls(const Member& source, TimePoint now) {
   for (CallList* queue : {&source.session->large_queue, &source.session->queue}) {
     while (!queue->empty()) {
       const Choice choice = choose_member(Purpose::kMove, now);
-      if (choice.rank >= source_rank) return;
+      if (choice.member == nullptr || choice.rank >= source_rank) return;
       ClientSession& target = *choice.member->session;
       if (target.queued_count >= target.options.max_queued_calls) return;
       queues_.move_queued_call(queue->front(), target);
@@ -169,6 +236,8 @@ bool AddressBalancer::check_members(TimePoint now) {
     queues_.release_session(*member.session);
     return true;
   });
+  // Calls have freed slots, ranks have changed, or members have been removed.
+  if (!shared_servers_.empty()) assign_servers(now);
   NameState::find_state(owner_.peer->routes.get_name())
       ->start_refresh(RouteSelector::kRefreshInterval / (has_missing_server ? 10 : 1));
   return has_calls;
@@ -177,6 +246,7 @@ bool AddressBalancer::check_members(TimePoint now) {
 void AddressBalancer::release_members() {
   for (ClientSession* session : list_sessions()) queues_.release_session(*session);
   members_.clear();
+  shared_servers_.clear();
 }
 
 }  // namespace crpc::detail

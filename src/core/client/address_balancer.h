@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "core/client/connection_pool.h"
@@ -7,7 +8,8 @@
 namespace crpc::detail {
 
 /// Chooses the address of each call of one session, its *owner*. It opens a *member* session for each address
-/// of the owner's name, so each has its own slots, credits and queue.
+/// of the owner's name, each with its own queue. Members that reach the same server share one set of slots
+/// and credits.
 ///
 /// Under BalancingPolicy::kOrdered the owner is the first member, and the others serve only retries and the
 /// calls that avoid a failing server. Otherwise the owner carries only streams.
@@ -33,6 +35,11 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
   bool check_members(TimePoint now);
   /// The server of `session` is down or has refused a handshake. Moves its queued calls, if possible.
   void handle_unavailable_server(const ClientSession& session);
+  /// Lets only one member take slots on each server, and only those that the others do not hold there. The
+  /// others are *redundant*. Call it whenever the server of a member has changed.
+  void assign_servers(TimePoint now);
+  /// See ClientSession::sum_sibling_usage.
+  SlotUsage sum_sibling_usage(const ClientSession& session, std::uint64_t server_incarnation) const;
   /// Call it before the owner is destroyed.
   void release_members();
 
@@ -61,6 +68,8 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
 
   bool is_ordered() const { return owner_.options.balancing_policy == BalancingPolicy::kOrdered; }
   void update_addresses();
+  Rank get_address_rank(const Member& member, TimePoint now) const;
+  /// As get_address_rank, except that a redundant member gets no call while its server answers.
   Rank get_rank(const Member& member, TimePoint now) const;
   /// The result has no member if the name has no address.
   Choice choose_member(Purpose purpose, TimePoint now);
@@ -75,6 +84,8 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
   std::optional<std::uint64_t> name_version_;
   /// In the order of the name. An unlisted member stays, at the end, until its calls have finished.
   std::vector<Member> members_;
+  /// By incarnation, the servers that several members reach or have calls on.
+  std::map<std::uint64_t, std::vector<ClientSession*>> shared_servers_;
   /// The next search starts behind the latest choice, so that equal members take turns.
   std::size_t start_index_ = 0;
   const ClientSession* last_session_;

@@ -15,7 +15,7 @@ struct CallTable {
   /// Returns what the session of `call` holds on this connection's server.
   SlotUsage& get_usage(const Call& call) const { return call.session->get_usage(server_incarnation); }
   std::uint32_t count_free_shared_credits(const Call& call) const {
-    return call.session->count_free_shared_credits(get_usage(call));
+    return call.session->count_free_shared_credits(server_incarnation);
   }
 
   /// Returns how many more sequences the server accepts now.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 
+#include "core/client/address_balancer.h"
 #include "core/client/connection_report.h"
 #include "core/client/parallel_connections.h"
 
@@ -263,9 +264,15 @@ void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, Ti
     ++context_.statistics.datagrams_stale;
     return;
   }
+  Peer& peer = connection->get_peer();
+  const std::uint64_t former_incarnation = peer.server_incarnation;
   if (verify_server(*connection, welcome->incarnation, parameters.service_name, now))
     connection->handle_welcome({*welcome, *parameters.key_exchange, source, arrival_time});
-  Peer& peer = connection->get_peer();
+  if (peer.server_incarnation != former_incarnation) {
+    for (const auto& session : peer.sessions) {
+      if (session && session->balancer) session->balancer->assign_servers(now);
+    }
+  }
   if (const Channel* channel = connection->get_channel()) {
     local_ids_[channel->peer_connection_id] = connection->get_id();
     invalidate_pinned_sessions(peer, welcome->incarnation);

@@ -67,10 +67,13 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Returns the most slots that the session and the server allow. Those beyond `base_slot_count` take no
   /// shared credit from large messages.
   std::uint32_t get_max_slot_count() const;
-  /// Sets `slot_limit` to `base_slot_count` plus the deferred calls, up to get_max_slot_count.
+  /// Sets `slot_limit` to `base_slot_count` plus the deferred calls, up to what the other members of
+  /// `balancer` leave of get_max_slot_count.
   void update_slot_limit();
   SlotUsage& get_usage(std::uint64_t server_incarnation);
-  std::uint32_t count_free_shared_credits(const SlotUsage& server_usage) const;
+  std::uint32_t count_free_shared_credits(std::uint64_t server_incarnation);
+  /// Returns the slots and shared credits that the other members of `balancer` hold on that server.
+  [[gnu::cold]] SlotUsage sum_sibling_usage(std::uint64_t server_incarnation) const;
 
   /// See ResponseEstimates.
   std::size_t estimate_response_bytes(MethodId method) const {
@@ -160,6 +163,9 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Its calls may go to the members of `balancer`: always if `is_balanced`, and otherwise after failures.
   bool has_address_choice : 1 = false;
   bool is_balanced : 1 = false;
+  /// See AddressBalancer::assign_servers.
+  bool shares_server : 1 = false;
+  bool is_redundant : 1 = false;
   std::uint8_t large_selection_count = 0;
   /// Spares small calls the cache line of `response_estimates`.
   bool has_response_estimate = false;
@@ -289,7 +295,10 @@ inline std::uint32_t ClientSession::get_max_slot_count() const {
 
 inline void ClientSession::update_slot_limit() {
   peer->total_slot_count -= slot_limit;
-  slot_limit = std::min(base_slot_count + usage.deferred_count, get_max_slot_count());
+  std::uint32_t slot_count = is_redundant ? 0 : get_max_slot_count();
+  if (shares_server)
+    slot_count -= std::min(slot_count, sum_sibling_usage(peer->server_incarnation).slot_count);
+  slot_limit = std::min(base_slot_count + usage.deferred_count, slot_count);
   peer->total_slot_count += slot_limit;
 }
 
@@ -299,12 +308,14 @@ inline SlotUsage& ClientSession::get_usage(std::uint64_t server_incarnation) {
   return peer->find_former_usage(server_incarnation, index);
 }
 
-inline std::uint32_t ClientSession::count_free_shared_credits(const SlotUsage& server_usage) const {
+inline std::uint32_t ClientSession::count_free_shared_credits(std::uint64_t server_incarnation) {
   const std::uint32_t slot_count = get_max_slot_count();
   const std::uint32_t credit_count =
       options.credit_count != 0 ? options.credit_count : slot_count + kDefaultSharedCreditCount;
   const std::uint32_t shared_limit = std::min(credit_count, peer->max_credits) - slot_count;
-  return shared_limit - std::min(shared_limit, server_usage.shared_credit_count);
+  std::uint32_t used_count = get_usage(server_incarnation).shared_credit_count;
+  if (shares_server) used_count += sum_sibling_usage(server_incarnation).shared_credit_count;
+  return shared_limit - std::min(shared_limit, used_count);
 }
 
 }  // namespace crpc::detail
