@@ -101,6 +101,18 @@ func RecordTiming(timing *Timing) CallOption {
 //
 // The call ends at the deadline of ctx, or without one after 1 s. Cancelling ctx cancels it.
 func (session *Session) Call(ctx context.Context, method Method, request []byte, options ...CallOption) ([]byte, error) {
+	intercept := session.dispatcher.interceptor
+	if intercept == nil {
+		return session.callWithOptions(ctx, method, request, options)
+	}
+	// With this copy, the caller's slice stays on its stack.
+	ownOptions := append([]CallOption(nil), options...)
+	return intercept(ctx, method, func(ctx context.Context, addedOptions ...CallOption) ([]byte, error) {
+		return session.callWithOptions(ctx, method, request, append(ownOptions, addedOptions...))
+	})
+}
+
+func (session *Session) callWithOptions(ctx context.Context, method Method, request []byte, options []CallOption) ([]byte, error) {
 	if len(options) == 0 {
 		return session.submitAndWait(ctx, method, request, callSettings{})
 	}

@@ -8,6 +8,7 @@ package crpc
 import "C"
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -63,7 +64,16 @@ type ClientOptions struct {
 	FailureTimeout time.Duration
 	// Faults injects faults, such as "loss=0.01", into received datagrams. It is for tests.
 	Faults string
+	// Interceptor replaces Session.Call for every session of the client.
+	Interceptor Interceptor
 }
+
+// An Invoker makes the call that an Interceptor got, with further options such as WithMetadata.
+type Invoker func(ctx context.Context, options ...CallOption) ([]byte, error)
+
+// An Interceptor runs once for each call, however often that is retried, on the caller's goroutine. It calls
+// invoke at most once, because a second call could take effect too, and returns its results.
+type Interceptor func(ctx context.Context, method Method, invoke Invoker) ([]byte, error)
 
 // A Client has the sockets and network threads that its sessions share. A process usually needs one.
 type Client struct {
@@ -108,6 +118,7 @@ func NewClient(credentials Credentials, options ClientOptions) (*Client, error) 
 		C.crpc_client_destroy(handle)
 		return nil, err
 	}
+	dispatcher.interceptor = options.Interceptor
 	return &Client{handle: handle, dispatcher: dispatcher}, nil
 }
 
@@ -132,10 +143,21 @@ func (client *Client) SetCredentials(credentials Credentials) error {
 
 // FormatMetrics returns the client's metrics in the Prometheus text format.
 func (client *Client) FormatMetrics() (string, error) {
-	var text *C.char
-	err := client.withHandle(func(handle *C.crpc_client) error {
-		return takeError(C.crpc_client_format_metrics(handle, &text))
+	return client.formatText(func(handle *C.crpc_client, text **C.char) *C.crpc_error {
+		return C.crpc_client_format_metrics(handle, text)
 	})
+}
+
+// FormatSlowCalls returns a table of the latest calls that took 10 ms or longer, with their stages.
+func (client *Client) FormatSlowCalls() (string, error) {
+	return client.formatText(func(handle *C.crpc_client, text **C.char) *C.crpc_error {
+		return C.crpc_client_format_slow_calls(handle, text)
+	})
+}
+
+func (client *Client) formatText(format func(*C.crpc_client, **C.char) *C.crpc_error) (string, error) {
+	var text *C.char
+	err := client.withHandle(func(handle *C.crpc_client) error { return takeError(format(handle, &text)) })
 	defer C.free(unsafe.Pointer(text))
 	return C.GoString(text), err
 }

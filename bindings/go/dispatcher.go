@@ -38,6 +38,9 @@ type pendingCall struct {
 // A dispatcher passes the completions of a client to the goroutines that wait for them. One goroutine takes
 // them in batches, and waits in Go's network poller, so no waiting goroutine holds a thread.
 type dispatcher struct {
+	// That of ClientOptions, for the sessions. It never changes once the client has any.
+	interceptor Interceptor
+
 	queue      *C.crpc_completion_queue
 	signal     *os.File
 	hasStopped chan struct{}

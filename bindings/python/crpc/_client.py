@@ -5,11 +5,13 @@ from __future__ import annotations
 import atexit
 import os
 from collections.abc import Iterable
+from inspect import iscoroutinefunction
 
 from . import _native
 from ._process_local import ProcessLocal
 from ._enums import UNNAMED, Unnamed
 from ._errors import Error
+from ._interceptor import Interceptor, add_interceptor
 from ._session import Session
 from ._sharded_session import ShardedSession
 
@@ -71,12 +73,18 @@ class Client(ProcessLocal):
     """A thread-safe client with its own threads and one connection per server.
 
     An option that is None has the default of the C++ library. A value out of range raises Error.
+
+    `interceptor(method, metadata)` runs once before each call, in the caller's thread or task. It may change
+    `metadata`, which is a copy of the call's. Its exception reaches the caller, and nothing is submitted.
     """
 
     def __init__(self, credentials: Credentials, *, thread_count: int | None = None,
                  max_message_bytes: int | None = None, busy_poll: bool = False,
                  faults: str | None = None, dscp: int | None = None,
-                 failure_timeout: float | None = None) -> None:
+                 failure_timeout: float | None = None, interceptor: Interceptor | None = None) -> None:
+        if interceptor is not None and (not callable(interceptor) or iscoroutinefunction(interceptor)):
+            raise TypeError(f"interceptor must be a function that is not `async`, but is {interceptor!r}")
+        self._interceptor = interceptor
         self._native_client = _native.Client(
             _unwrap_credentials(credentials), thread_count, max_message_bytes, busy_poll, faults, dscp,
             failure_timeout)
@@ -95,7 +103,7 @@ class Client(ProcessLocal):
         if service_name is None or service_name == "":
             raise Error("the session's service_name is missing: pass service_name= with the name of the "
                         "server, or service_name=crpc.UNNAMED to accept any server")
-        return Session(self._native_client.open_session(
+        return self._make_session(self._native_client.open_session(
             server._native_name if isinstance(server, MutableServerName) else server,
             slot_count, credit_count, max_queued_calls, pin_incarnation,
             "" if service_name is UNNAMED else service_name, balanced))
@@ -111,9 +119,12 @@ class Client(ProcessLocal):
         """
         if not isinstance(seeds, (str, MutableServerName)):
             seeds = ",".join(_list_addresses(seeds))
-        return ShardedSession(map(Session, self._native_client.open_shard_sessions(
+        return ShardedSession(map(self._make_session, self._native_client.open_shard_sessions(
             seeds._native_name if isinstance(seeds, MutableServerName) else seeds,
             service, shard_count, open_timeout, slot_count, credit_count, max_queued_calls)))
+
+    def _make_session(self, native_session: _native.Session) -> Session:
+        return Session(add_interceptor(native_session, self._interceptor))
 
     def set_credentials(self, credentials: Credentials) -> None:
         """Replaces the keys."""
@@ -126,6 +137,10 @@ class Client(ProcessLocal):
     def format_prometheus(self) -> str:
         """Returns every metric in the Prometheus text exposition format."""
         return self._native_client.format_prometheus()
+
+    def format_slow_calls(self) -> str:
+        """Returns a table of the latest calls that took 10 ms or longer, with their stages."""
+        return self._native_client.format_slow_calls()
 
     def close(self) -> None:
         """Completes every call with Status.CLOSED and closes the connections.

@@ -120,6 +120,8 @@ void define_client(py::module_& module) {
       .def("get_statistics", &get_statistics)
       .def("format_prometheus",
            [](const ClientHandle& client) { return format_prometheus(client.get_statistics()); })
+      .def("format_slow_calls",
+           [](const ClientHandle& client) { return format_slow_calls(client.get_statistics()); })
       .def("close", &ClientHandle::close);
   module.def("close_all_clients", &ClientHandle::close_all_clients);
 }

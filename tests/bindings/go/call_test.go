@@ -140,6 +140,40 @@ func TestMetadataReachesTheHandler(t *testing.T) {
 	expectCallError(t, err, crpc.StatusInvalidMessage, crpc.NotExecuted)
 }
 
+func TestInterceptorWrapsEachCallOnce(t *testing.T) {
+	var errorsSeen []error
+	intercept := func(ctx context.Context, method crpc.Method, invoke crpc.Invoker) ([]byte, error) {
+		response, err := invoke(ctx, crpc.WithMetadata("trace", []byte("7")))
+		errorsSeen = append(errorsSeen, err)
+		return response, err
+	}
+	credentials, err := crpc.LoadKeyFile(writeKeyFile(t))
+	check(t, err)
+	client, err := crpc.NewClient(credentials, crpc.ClientOptions{FailureTimeout: testTimeout, Interceptor: intercept})
+	check(t, err)
+	defer client.Close()
+	session, err := openTestSession(t, client).WithRetries(nil)
+	check(t, err)
+	errorsSeen = nil
+	expectEqual(t, callForText(t, session, listMetadata, crpc.WithMetadata("tenant", []byte("a"))), "tenant=a;trace=7;")
+	_, err = bank.NewShardStub(session).Missing(makeContext(t, testTimeout), &bank.Debit{})
+	expectEqual(t, len(errorsSeen), 2)
+	expectEqual(t, errorsSeen[1] == err && err != nil, true)
+}
+
+func TestSlowCallsAreListed(t *testing.T) {
+	client := createClient(t)
+	_, err := openTestSession(t, client).Call(makeContext(t, 200*time.Millisecond), hold, nil)
+	if err == nil {
+		t.Fatal("a held call succeeded")
+	}
+	waitUntil(t, func() bool {
+		table, err := client.FormatSlowCalls()
+		check(t, err)
+		return strings.Contains(table, " timeout ") || strings.Contains(table, " cancelled ")
+	})
+}
+
 func TestStubCallsByName(t *testing.T) {
 	stub, ctx := bank.NewShardStub(openTestSession(t, createClient(t))), makeContext(t, testTimeout)
 	response, err := stub.Echo(ctx, &bank.Debit{Account: 7, Memo: "rent"})

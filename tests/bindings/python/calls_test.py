@@ -105,6 +105,33 @@ def test_metadata_reaches_the_handler(session: crpc.Session) -> None:
             assert result.response == "tenant=café;".encode() + b"binary=\0\xff;empty=;"
 
 
+def test_interceptor_adds_metadata_once_per_call(server: Server) -> None:
+    methods: list[int | str] = []
+
+    def add_trace(method: int | str, metadata: dict[str, str | bytes]) -> None:
+        if method == ECHO:
+            raise LookupError("no trace")
+        methods.append(method)
+        metadata["trace"] = "7"
+
+    with crpc.Client(server.credentials, failure_timeout=60, interceptor=add_trace) as client:
+        session = crpc.make_retrying_session(client.open_session(server.address, service_name=crpc.UNNAMED))
+        metadata = {"tenant": "a"}
+        result = session.call_blocking(LIST_METADATA, b"", timeout=LONG_TIMEOUT, metadata=metadata)
+        assert (result.response, metadata) == (b"tenant=a;trace=7;", {"tenant": "a"})
+        method = crpc.BoundMethod(session, LIST_METADATA, str.encode, bytes)
+        assert asyncio.run(method.call("", timeout=LONG_TIMEOUT)).response == b"trace=7;"
+        assert session.call_blocking(REFUSE_TWICE, b"", timeout=LONG_TIMEOUT).status == Status.OK
+        assert methods == [LIST_METADATA, LIST_METADATA, REFUSE_TWICE]
+        with pytest.raises(LookupError):
+            session.start_call(ECHO, b"")
+
+
+def test_slow_calls_are_listed(client: crpc.Client, session: crpc.Session) -> None:
+    assert session.call_blocking(HOLD, b"", timeout=0.2).status == Status.TIMEOUT
+    assert " timeout " in client.format_slow_calls()
+
+
 def test_error_code_reaches_the_caller(session: crpc.Session) -> None:
     for method, expected_code in (FAIL, 402), (REFUSE, 402), (ECHO, 0):
         assert session.call_blocking(method, bytes(402), timeout=LONG_TIMEOUT).error_code == expected_code
