@@ -54,11 +54,7 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
     if (is_first && shedder.has_had_late_call()) LoadShedder::record_transmission(call, now);
     if (call.is_timed()) [[unlikely]]
       call.record_transmission(builder.get_paced_time(), now);
-    if (is_first) [[likely]] {
-      call.transmission = TransmissionRecord(now - call.submit_time);
-    } else {
-      call.transmission.set_flag(TransmissionRecord::kFurtherRoundTrips);
-    }
+    call.transmission.record_request(is_first, now - call.submit_time);
     call.state = CallState::kRequested;
     call.is_transmitted = true;
     reinterpret_cast<RequestEntry*>(entry)->parameters = call.make_parameters(method_code, now);

@@ -28,6 +28,12 @@ class TransmissionRecord {
     return code == 0 ? Duration::zero()
                      : Duration(static_cast<Duration::rep>(std::bit_cast<float>((code << kShift) + kBias)));
   }
+  /// Records a transmission of a small request, `elapsed_time` after its submission.
+  void record_request(bool is_first, Duration elapsed_time) {
+    if (!is_first) [[unlikely]]
+      return set_flag(kFurtherRoundTrips);
+    *this = TransmissionRecord(elapsed_time);
+  }
   void set_flag(std::uint16_t flag) { bits_ |= flag; }
   bool has_flag(std::uint16_t flag) const { return (bits_ & flag) != 0; }
 

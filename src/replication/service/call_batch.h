@@ -37,6 +37,7 @@ struct CallBatch {
   BatchOutcome outcome = BatchOutcome::kRefused;
   ServingPeriod period = kNotServing;
   Epoch epoch = 0;
+  crpc::detail::StageTimes stage_times;
 };
 
 /// Passes the batches of one socket to the log thread and back, in order and without a lock. Each read of

@@ -257,6 +257,7 @@ void CallQueue::send_answers() {
 
 void CallQueue::answer_batch(const SocketBatch& batch) {
   current_batch_ = &batch;
+  socket_.set_stage_times(batch.stage_times);
   FieldReader record_results(batch.results.get_view());
   FieldReader query_results(batch.results.get_view().subspan(batch.query_offset));
   for (const QueuedCall& call : batch.calls) {

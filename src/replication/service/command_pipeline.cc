@@ -182,6 +182,7 @@ void CommandPipeline::finish_group(ByteView records) {
     CallBatch& batch = *taken_batches_.front().batch;
     state_.apply_records(fields.read_bytes(batch.records.size()), results_);
     batch.query_offset = results_.size();
+    batch.stage_times = {group.gather_time, time_};
     state_.run_queries(batch.queries.get_view(), group.wall_time, results_);
     batch.results.append_bytes(results_.get_view());
     results_.clear(kMaxRetainedResultBytes);
@@ -205,7 +206,10 @@ void CommandPipeline::finish_oldest_batch(BatchOutcome outcome, std::size_t rema
   batch->outcome = outcome;
   batch->period = period_;
   batch->epoch = epoch_;
-  if (outcome != BatchOutcome::kApplied) batch->query_offset = 0;
+  if (outcome != BatchOutcome::kApplied) {
+    batch->query_offset = 0;
+    batch->stage_times = {.commit_time = TimePoint::max()};
+  }
   if (ring != nullptr) {
     ring->finish_batch();
     if (remaining_count == 0 || taken_batches_.front().ring != ring) ring->return_batches();

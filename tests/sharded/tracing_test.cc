@@ -1,0 +1,72 @@
+#include "sharded/sharded_fixture.h"
+
+namespace crpc::replication::test {
+namespace {
+
+/// Returns the latest record of the bank's method.
+SlowCall find_slow_command(crpc::testing::Node& node, std::size_t thread_count = 1) {
+  Statistics total;
+  for (std::size_t index = 0; index < thread_count; ++index)
+    total += node.get_endpoint(index).get_statistics();
+  std::vector<SlowCall> calls = total.slow_calls.list_calls();
+  std::erase_if(calls, [](const SlowCall& call) { return call.method != kWholeBankMethod; });
+  if (calls.empty()) throw Error("the node has no slow command");
+  return calls.back();
+}
+
+class ShardedTracingTest : public ShardedTest {
+ protected:
+  /// Runs one command whose commit takes `commit_duration`.
+  void run_slow_commit(Duration commit_duration, std::size_t request_bytes = 0) {
+    const Session session = connect_shard();
+    simulation_.run_for(1s);
+    const std::vector<Node*> replicas = list_replicas();
+    for (Node* backup : {replicas[1], replicas[2]}) backup->pause();
+    const TrackedCall& call = submit_command(session, {}, request_bytes);
+    simulation_.run_for(commit_duration);
+    for (Node* backup : {replicas[1], replicas[2]}) backup->resume();
+    expect_success(call);
+  }
+};
+
+TEST_F(ShardedTracingTest, SlowCommitIsNamedByThePrimary) {
+  start_cluster();
+  for (const std::size_t request_bytes : {0, 20'000}) {
+    run_slow_commit(30ms, request_bytes);
+    const SlowCall incoming = find_slow_command(get_primary());
+    EXPECT_GT(incoming.get_duration(CallStage::kCommit), 29ms);
+    EXPECT_LT(incoming.get_latency() - incoming.get_duration(CallStage::kCommit), 1ms);
+    const SlowCall outgoing = find_slow_command(client_);
+    EXPECT_GT(outgoing.get_duration(CallStage::kDeferred), 24ms);
+    EXPECT_EQ(outgoing.peer, get_primary().get_address());
+  }
+}
+
+TEST_F(ShardedTracingTest, CommitOfAHeldCallIsNamed) {
+  testing::ClusterOptions options;
+  options.replica.server.tuning.slow_call_threshold = 1ms;
+  start_cluster(options);
+  run_slow_commit(3ms);
+  EXPECT_GT(find_slow_command(get_primary()).get_duration(CallStage::kCommit), 2500us);
+}
+
+TEST_F(ShardedTracingTest, CallIsInterceptedOnceAcrossATakeover) {
+  start_cluster();
+  std::vector<MethodId> methods;
+  Node& client = simulation_.add_client({.client_interceptor = [&](ClientCall& call) {
+    methods.push_back(call.get_method());
+    call.set_metadata("traceparent", "7");
+  }});
+  const Session session =
+      ShardedSession(client.get_endpoint(), get_machines().get_seeds(), kBankService).get_shard(0);
+  expect_success(submit_command(session));
+  get_primary().crash();
+  expect_success(submit_command(session, {.timeout = 10s}));
+  EXPECT_THAT(methods, ::testing::ElementsAre(kWholeBankMethod, kWholeBankMethod));
+  const SlowCall outgoing = find_slow_command(client);
+  EXPECT_GT(outgoing.get_duration(CallStage::kRequeued), outgoing.get_latency() * 9 / 10);
+  client.crash();
+}
+
+}  // namespace
+}  // namespace crpc::replication::test
