@@ -1,12 +1,12 @@
-# Open: a late connection's limit ends too early, or never
+# Open: a late connection's limit ends too early
 
 **Found by** model testers, with `crpc-simulate --replication` and `crpc-simulate-control transfer-load`. The rules are in [the grants for transfers](transfer-grants.md).
 The server limits only connections that were late, for four timeouts, and each call renews the limit while the throughput holds. All figures are from virtual time.
 
-## It never ends
+## Fixed: it never ended
 
 **Symptom.** Seed 700229 of the replication simulator, at 0eb7586, had a call refused after the recovery: "too many large messages are in progress". f3587cc refuses nothing on a mostly idle link.
-That seed passes since, and so do 6,000 fresh ones at bf014cb. The cause remains where a response is nearly always in progress.
+That seed passes since, and so do 6,000 fresh ones at bf014cb. The cause remained where a response is nearly always in progress.
 
 One client makes 10 calls per second for 800 KB, with a timeout of 1 s, on an unlimited link. It is paused once for 1 s. Successes per second during the next 21 s:
 
@@ -20,7 +20,11 @@ as backlog, and with a handler that takes over a quarter of the timeout, they al
 
 **Not built.** Without renewal, overloads relapse. Exempting a lone connection would leave the bug for two. A limit that loosens until a transfer is late again would make transfers late in every lasting overload.
 
-**Test.** `KnownIssue.RefusalsOfSlowDeferredResponsesEndAfterAPause`. The [refusals beside a hung thread](bug-hang-recovery-under-cpu-shortage.md) have the same message; whether they have this cause is not known.
+**Fix.** Only lifting the limits shows whether an overload lasts, and the relapse costs more with more connections. Limits are therefore renewed for four timeouts per other late connection,
+and at most 60, after the last late transfer of any connection. A lone connection gets no renewal. On 30 fresh seeds of `transfer-load` the mean goodput stayed at 94.0%, and the worst went from 82.5 to 81.1%.
+With 16 or more late connections, such refusals can still outlast their cause by 64 timeouts.
+
+**Tests.** `LimitedConnection.RefusalsOfSlowDeferredResponsesEndAfterAPause` and `RefusalsOfSeveralClientsEndAfterAPause`. The [refusals beside a hung thread](bug-hang-recovery-under-cpu-shortage.md) have the same message; whether they have this cause is not known.
 
 ## It ends too early
 

@@ -42,25 +42,5 @@ TEST(KnownIssue, ShortResponsesOnALongPathFillAnOverloadedLink) {
                           "the link is partly idle");
 }
 
-// As LimitedConnection.IsNotRefusedOnAnIdleLink, on a path so long that a response is always in progress.
-TEST(KnownIssue, RefusalsOfSlowDeferredResponsesEndAfterAPause) {
-  Star star;
-  star.simulation.set_default_link({.latency = 10ms});
-  star.server = &star.simulation.add_server([](Endpoint& endpoint) {
-    endpoint.register_method(
-        kSizedMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 400ms, std::move(call)); });
-  });
-  CallStream& stream = star.add_client({32, 800'000});
-  stream.start_bursts(star.last_client->get_endpoint(), 1, 100ms);
-  ASSERT_GT(star.measure_goodput(2s, 1050ms), 9);
-  ASSERT_EQ(star.count_failures(), 0);
-  star.last_client->pause();
-  star.simulation.run_for(1s);
-  star.last_client->resume();
-  ASSERT_GT(star.measure_goodput(10s, 3s), 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "the limit renews itself",
-                          "the limit renews itself");
-}
-
 }  // namespace
 }  // namespace crpc::testing

@@ -8,6 +8,13 @@ namespace {
 
 constexpr std::uint32_t kGrantMessageBytes = 800'000;
 
+void start_slow_deferring_server(Star& star) {
+  star.server = &star.simulation.add_server([](Endpoint& endpoint) {
+    endpoint.register_method(
+        kSizedMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 400ms, std::move(call)); });
+  });
+}
+
 /// The parameter is true for large requests, and false for large responses.
 class TransferGrants : public ControlTest, public ::testing::WithParamInterface<bool> {
  protected:
@@ -85,10 +92,7 @@ TEST(LimitedConnection, RegainsItsShareOfAFeasibleLoad) {
 // The measured throughput is that of the light load, and four handlers at a time are pending.
 TEST(LimitedConnection, IsNotRefusedOnAnIdleLink) {
   Star star;
-  star.server = &star.simulation.add_server([](Endpoint& endpoint) {
-    endpoint.register_method(
-        kSizedMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 400ms, std::move(call)); });
-  });
+  start_slow_deferring_server(star);
   CallStream& stream = star.add_client({32, kGrantMessageBytes});
   stream.start_bursts(star.last_client->get_endpoint(), 1, 100ms);
   star.simulation.run_for(1050ms);
@@ -98,6 +102,40 @@ TEST(LimitedConnection, IsNotRefusedOnAnIdleLink) {
   star.simulation.run_for(100ms);
   ASSERT_GT(star.count_failures(), 0);
   EXPECT_GT(star.measure_goodput(500ms, 2s), 9);
+  EXPECT_EQ(star.count_failures(), 0);
+}
+
+// As IsNotRefusedOnAnIdleLink, on a path so long that a response is always in progress.
+TEST(LimitedConnection, RefusalsOfSlowDeferredResponsesEndAfterAPause) {
+  Star star;
+  star.simulation.set_default_link({.latency = 10ms});
+  start_slow_deferring_server(star);
+  CallStream& stream = star.add_client({32, kGrantMessageBytes});
+  stream.start_bursts(star.last_client->get_endpoint(), 1, 100ms);
+  ASSERT_GT(star.measure_goodput(2s, 1050ms), 9);
+  ASSERT_EQ(star.count_failures(), 0);
+  star.last_client->pause();
+  star.simulation.run_for(1s);
+  star.last_client->resume();
+  ASSERT_GT(star.measure_goodput(10s, 3s), 3);
+  EXPECT_EQ(star.count_failures(), 0);
+}
+
+// Several late connections renew their limits, for 4 timeouts per other connection.
+TEST(LimitedConnection, RefusalsOfSeveralClientsEndAfterAPause) {
+  Star star;
+  star.simulation.set_default_link({.latency = 10ms});
+  start_slow_deferring_server(star);
+  for (int index = 0; index < 3; ++index) {
+    CallStream& stream = star.add_client({32, kGrantMessageBytes});
+    stream.start_bursts(star.last_client->get_endpoint(), 1, 100ms);
+  }
+  star.simulation.run_for(3050ms);
+  for (Node* client : star.clients) client->pause();
+  star.simulation.run_for(1s);
+  for (Node* client : star.clients) client->resume();
+  ASSERT_LT(star.measure_goodput(2s, 2s), 27);
+  EXPECT_GT(star.measure_goodput(12s, 2s), 29);
   EXPECT_EQ(star.count_failures(), 0);
 }
 

@@ -21,6 +21,9 @@ constexpr double kMaxAdmissionLoad = 0.25;
 constexpr std::size_t kMinPausedBytes = 2 * kMaxShortTransferBytes;
 /// A connection counts as late for this many timeouts.
 constexpr int kLimitTimeoutCount = 4;
+/// Without a further late transfer, limits are renewed for one such period per other late connection, up to
+/// this many. Only lifting them shows whether the overload lasts, and that costs more with more connections.
+constexpr std::size_t kMaxRenewalCount = 15;
 
 double compute_byte_rate(std::size_t byte_count, Duration duration) {
   return compute_rate(static_cast<double>(byte_count), duration);
@@ -43,8 +46,10 @@ bool TransferBacklog::admit_transfer(const NewTransfer& transfer, TimePoint now)
   const double throughput = get_max_throughput();
   // The limit runs out if the throughput falls: the overload has ended, or the connections share no
   // bottleneck. It also does if most are not late, because they would starve this one.
-  if (2 * throughput >= flow.late_throughput && 2 * late_flow_count_ > flows_.size())
-    limit_flow(flow, flow.late_throughput, now);
+  if (2 * throughput >= flow.late_throughput && 2 * late_flow_count_ > flows_.size() &&
+      now - late_time_ < static_cast<int>(std::min(late_flow_count_ - 1, kMaxRenewalCount)) *
+                             kLimitTimeoutCount * median_timeout_)
+    renew_limit(flow, now);
   return backlog_bytes < transfer.message_bytes ||
          compute_byte_rate(backlog_bytes + transfer.message_bytes, transfer.time_remaining) <=
              kMaxAdmissionLoad * throughput;
@@ -53,7 +58,7 @@ bool TransferBacklog::admit_transfer(const NewTransfer& transfer, TimePoint now)
 void TransferBacklog::limit_connection(std::uint64_t connection_id, TimePoint now) {
   const std::lock_guard lock(mutex_);
   advance_time(now);
-  limit_flow(flows_[connection_id], throughput_, now);
+  limit_flow(flows_[connection_id], now);
 }
 
 void TransferBacklog::add_transfer(Key key, std::uint64_t connection_id, std::size_t message_bytes,
@@ -99,8 +104,13 @@ double TransferBacklog::get_max_throughput() const {
   return std::max(throughput_, compute_byte_rate(sample_bytes_, median_timeout_ / kSamplesPerTimeout));
 }
 
-void TransferBacklog::limit_flow(Flow& flow, double late_throughput, TimePoint now) {
-  flow.late_throughput = late_throughput;
+void TransferBacklog::limit_flow(Flow& flow, TimePoint now) {
+  late_time_ = std::max(late_time_, now);
+  flow.late_throughput = throughput_;
+  renew_limit(flow, now);
+}
+
+void TransferBacklog::renew_limit(Flow& flow, TimePoint now) {
   flow.limit_end_time = now + kLimitTimeoutCount * median_timeout_;
   limit_end_time_ = std::max(limit_end_time_.load(), flow.limit_end_time);
 }
@@ -113,7 +123,7 @@ void TransferBacklog::set_granted_rate(Entry& entry, double rate) {
 
 void TransferBacklog::erase_entry(EntryMap::iterator position) {
   Entry& entry = position->second;
-  if (entry.remaining_bytes > 0) limit_flow(entry.flow, throughput_, sample_start_time_);
+  if (entry.remaining_bytes > 0) limit_flow(entry.flow, sample_start_time_);
   set_granted_rate(entry, 0);
   if (--entry.flow.transfer_count == 0) {
     entry.flow.is_running = false;
@@ -164,7 +174,7 @@ void TransferBacklog::grant_rates(bool is_in_slow_start, TimePoint now) {
     const bool is_excess = !is_in_slow_start && kRateMargin * (granted_rate_ + rate) > throughput_;
     entry.is_paused |= entry.may_pause && entry.remaining_bytes > kMinPausedBytes && is_late && is_excess;
     entry.is_paused &= is_overloaded;
-    if (is_overloaded && is_late && 2 * (key.first - now) < entry.timeout) limit_flow(flow, throughput_, now);
+    if (is_overloaded && is_late && 2 * (key.first - now) < entry.timeout) limit_flow(flow, now);
     if (entry.is_paused) {
       has_paused_transfer_ = true;
       continue;

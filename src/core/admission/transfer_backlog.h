@@ -70,7 +70,8 @@ class TransferBacklog {
   // These require the lock.
   /// The current sample may already show more than `throughput_`, and can last for seconds.
   double get_max_throughput() const;
-  void limit_flow(Flow& flow, double late_throughput, TimePoint now);
+  void limit_flow(Flow& flow, TimePoint now);
+  void renew_limit(Flow& flow, TimePoint now);
   void set_granted_rate(Entry& entry, double rate);
   void erase_entry(EntryMap::iterator position);
   /// Removes the expired transfers, and completes a sample if that is due.
@@ -83,6 +84,8 @@ class TransferBacklog {
   EntryMap entries_;
   std::map<std::uint64_t, Flow> flows_;
   Duration median_timeout_ = std::chrono::seconds(1);
+  /// When a transfer was last late, or found no memory.
+  TimePoint late_time_;
   TimePoint update_time_;
   TimePoint sample_start_time_;
   Duration idle_duration_{};
