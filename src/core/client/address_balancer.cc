@@ -9,6 +9,20 @@ namespace {
 /// A search compares this many healthy members at most, so its cost does not grow with the name.
 constexpr std::size_t kMaxCandidateCount = 8;
 
+/// Omits the calls that are evidently on retiring connections, as on that of a blocked server thread, unless
+/// they leave no slot for another.
+std::int64_t count_outstanding_calls(const ClientSession& session) {
+  const Peer& peer = *session.peer;
+  std::size_t call_count = session.usage.slot_count;
+  if (peer.connections.size() > 1 && call_count < session.slot_limit) {
+    std::size_t active_count = 0;
+    for (const ClientConnection* connection : peer.connections)
+      active_count += connection->takes_new_calls() ? connection->get_call_count() : 0;
+    call_count = std::min(call_count, active_count);
+  }
+  return static_cast<std::int64_t>(call_count + session.queued_count);
+}
+
 /// As ClientSession::get_usage, but returns null instead of adding an entry.
 const SlotUsage* find_usage(const ClientSession& session, std::uint64_t server_incarnation) {
   const Peer& peer = *session.peer;
@@ -165,7 +179,7 @@ AddressBalancer::Choice AddressBalancer::choose_member(Purpose purpose, TimePoin
     if (choice.is_trial || (purpose == Purpose::kRetry && session.peer->connections.empty() &&
                             choice.rank == Rank::kSilent && member.next_connect_time == TimePoint{}))
       choice.rank = Rank::kHealthy;
-    std::int64_t cost = is_ordered() ? 0 : session.usage.slot_count + session.queued_count;
+    std::int64_t cost = is_ordered() ? 0 : count_outstanding_calls(session);
     if (purpose == Purpose::kRetry) cost = failures.get_failure_time().time_since_epoch().count();
     if (choice.rank < best.rank || (best.member != nullptr && choice.rank == best.rank && cost < min_cost)) {
       best = choice;
