@@ -50,6 +50,9 @@ def extract_metrics(result: LoadResult, counters: dict[str, int]) -> Metrics:
         metrics.update({name: result[name] for name in COPIED_FIELDS})
     if result["issued"] and "executions" in result:
         metrics["unknown_fraction"] = result["executions"]["unknown"] / result["issued"]
+    if "connect_seconds" in result:
+        is_connected = result["unconnected_sessions"] == 0
+        metrics["connect_us"] = 1e6 * result["connect_seconds"] if is_connected else math.inf
     if timeline := result.get("timeline"):
         middle = len(timeline) // 2
         metrics["steady_calls_per_second"] = statistics.fmean(

@@ -94,6 +94,7 @@ COLUMNS = {
     "client_rss_bytes": Column("client RSS"),
     "missed_arrivals": Column("not issued"),
     "bytes_per_session": Column("B/session"),
+    "connect_us": Column("time to connect", format_microseconds),
     "spare_rate_fraction": Column("of the spare rate", format_percentage, higher_is_better=True),
     "excess_failure_fraction": Column("more failures after", format_percentage),
     "earlier_failure_fraction": Column("failed before", format_percentage),

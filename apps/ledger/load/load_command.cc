@@ -119,6 +119,7 @@ class ThreadGroup {
       : context_(context), threads_(context.command.process.thread_count) {}
 
   LoadResults run_threads() {
+    const crpc::TimePoint launch_time = read_clock();
     std::vector<std::future<void>> futures;
     for (std::uint32_t index = 0; index < threads_.size(); ++index) {
       futures.push_back(std::async(std::launch::async, [this, index] { run_thread(index); }));
@@ -133,6 +134,7 @@ class ThreadGroup {
     }
     LoadResults total = threads_.front()->get_results();
     for (std::size_t index = 1; index < threads_.size(); ++index) total += threads_[index]->get_results();
+    total.connect_seconds = to_seconds(connected_time_ - launch_time);
     return total;
   }
 
@@ -144,7 +146,10 @@ class ThreadGroup {
     threads_[index] = std::make_unique<LoadThread>(context_, index);
     LoadThread& thread = *threads_[index];
     thread.connect_sessions();
-    if (++connected_count_ == threads_.size()) start_time_ = compute_start_time(context_.command);
+    if (++connected_count_ == threads_.size()) {
+      connected_time_ = read_clock();
+      start_time_ = compute_start_time(context_.command);
+    }
     while (start_time_.load() == crpc::TimePoint::max()) {
       if (has_failed_) return;
       thread.poll_idle();
@@ -185,6 +190,7 @@ class ThreadGroup {
   LoadContext& context_;
   std::vector<std::unique_ptr<LoadThread>> threads_;
   std::atomic<std::size_t> connected_count_{0};
+  crpc::TimePoint connected_time_;
   std::atomic<crpc::TimePoint> start_time_{crpc::TimePoint::max()};
   std::atomic<bool> has_failed_{false};
   double previous_seconds_ = 0;

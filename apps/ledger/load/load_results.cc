@@ -27,6 +27,7 @@ LoadResults& LoadResults::operator+=(const LoadResults& other) {
   }
   error_examples.insert(other.error_examples.begin(), other.error_examples.end());
   replaced_session_count += other.replaced_session_count;
+  unconnected_session_count += other.unconnected_session_count;
   counters += other.counters;
   cpu_seconds += other.cpu_seconds;
   busy_seconds += other.busy_seconds;
@@ -43,6 +44,8 @@ nlohmann::json LoadResults::to_json(std::size_t thread_count) const {
        {"resolutions", describe_executions(resolutions)},
        {"error_examples", error_examples},
        {"sessions_replaced", replaced_session_count},
+       {"unconnected_sessions", unconnected_session_count},
+       {"connect_seconds", connect_seconds},
        {"cpu_seconds", cpu_seconds},
        {"busy_fraction", thread_seconds > 0 ? busy_seconds / thread_seconds : 0},
        {"calls_per_datagram", compute_ratio(totals["calls_transmitted"], totals["call_datagrams_sent"])},

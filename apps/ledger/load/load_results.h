@@ -19,6 +19,10 @@ struct LoadResults {
   ExecutionCounts resolutions{};
   std::map<std::string, std::string> error_examples;
   std::uint64_t replaced_session_count = 0;
+  /// The sessions without a successful ping.
+  std::uint64_t unconnected_session_count = 0;
+  /// The time in which all threads opened and pinged their sessions. Only the sum has it.
+  double connect_seconds = 0;
   /// These three cover the measured interval.
   CounterTotals counters;
   double cpu_seconds = 0;

@@ -127,23 +127,39 @@ LoadThread::SessionEntry& LoadThread::draw_bulk_session(std::uint32_t endpoint_i
 void LoadThread::connect_sessions() {
   struct Progress {
     std::vector<bool> has_failed;
+    std::deque<const SessionEntry*> pending_entries{};
     std::size_t outstanding_count = 0;
+    std::size_t success_count = 0;
   };
   const auto progress = std::make_shared<Progress>(Progress{std::vector<bool>(command_.servers.size())});
   for (const auto* entries : {&sessions_, &bulk_sessions_}) {
-    for (const SessionEntry& entry : *entries) {
-      while (progress->outstanding_count >= kMaxOutstandingPings) poll_idle();
-      if (progress->has_failed[entry.server_index] || context_.is_interrupted) continue;
-      ++progress->outstanding_count;
-      entry.session.call(kPingMethod, crpc::ByteView(), {},
-                         [progress, &entry](const crpc::CallResult& result) {
-                           --progress->outstanding_count;
-                           if (!result.is_ok()) progress->has_failed[entry.server_index] = true;
-                         });
-      poller_.notify_submission(entry.endpoint_index, read_clock());
-    }
+    for (const SessionEntry& entry : *entries) progress->pending_entries.push_back(&entry);
   }
-  while (progress->outstanding_count > 0) poll_idle();
+  while (!progress->pending_entries.empty() || progress->outstanding_count > 0) {
+    if (progress->pending_entries.empty() || progress->outstanding_count >= kMaxOutstandingPings) {
+      poll_idle();
+      continue;
+    }
+    const SessionEntry& entry = *progress->pending_entries.front();
+    progress->pending_entries.pop_front();
+    if (progress->has_failed[entry.server_index] || context_.is_interrupted) continue;
+    ++progress->outstanding_count;
+    entry.session.call(
+        kPingMethod, crpc::ByteView(), {},
+        [progress, &entry, previous_success_count = progress->success_count](const crpc::CallResult& result) {
+          --progress->outstanding_count;
+          if (result.is_ok()) {
+            ++progress->success_count;
+          } else if (result.status == crpc::Status::kTimeout &&
+                     progress->success_count > previous_success_count) {
+            progress->pending_entries.push_back(&entry);
+          } else {
+            progress->has_failed[entry.server_index] = true;
+          }
+        });
+    poller_.notify_submission(entry.endpoint_index, read_clock());
+  }
+  results_.unconnected_session_count = sessions_.size() + bulk_sessions_.size() - progress->success_count;
 }
 
 bool LoadThread::poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wake_time) {

@@ -38,7 +38,8 @@ class LoadThread {
   LoadThread& operator=(const LoadThread&) = delete;
   ~LoadThread();
 
-  /// Makes one ping call on every session, and skips a server after it fails one.
+  /// Makes one ping call on every session, and skips a server after it fails one. A ping that times out while
+  /// others succeed is repeated, because it has waited for their handshakes.
   void connect_sessions();
   /// Polls for up to 1 ms without issuing calls.
   void poll_idle();

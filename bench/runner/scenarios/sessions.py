@@ -39,7 +39,7 @@ def measure_memory(benchmark: Benchmark) -> Table:
     )
     table = Table(
         "growth of the server's peak RSS at 50,000 calls/s, with churn and late duplicates",
-        ["server_rss_growth_bytes", "bytes_per_session", "calls_per_second", *LATENCY_COLUMNS],
+        ["server_rss_growth_bytes", "bytes_per_session", "connect_us", "calls_per_second", *LATENCY_COLUMNS],
         rows,
     )
     for label, (_, session_count, limit) in SHAPES.items():
@@ -52,6 +52,7 @@ def measure_memory(benchmark: Benchmark) -> Table:
                     run["bytes_per_session"] = (run["server_rss_growth_bytes"] - fixed_bytes) / session_count
         if limit:
             table.check_metric(label, "bytes_per_session", limit)
+            table.check_metric(label, "failure_fraction", 0)
     table.check_increase("1M on 600 connections", "100k on 600 connections", "p50_us", MAX_P50_INCREASE_US)
     return table
 
