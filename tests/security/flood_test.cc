@@ -216,6 +216,33 @@ TEST_F(HandshakeStormTest, ConnectedClientIsServedWhileThousandsConnect) {
   EXPECT_EQ(count_key_exchanges(), kConnectionCount + 1);
 }
 
+// Each completed call starts the handshake of another client, so half of them wait at any time.
+TEST_F(HandshakeStormTest, NewClientsStarveNoPostponedClient) {
+  constexpr std::size_t kWaitingCount = kConnectionCount / 2;
+  // Twice the time of the key exchanges and datagrams of kWaitingCount clients.
+  constexpr Duration kTimeout = 2 * kWaitingCount * 170us;
+  const TimePoint end_time = simulation.get_time() + 3s;
+  std::size_t submitted_count = 0;
+  while (success_count < kConnectionCount && simulation.get_time() < end_time) {
+    while (submitted_count < std::min<std::size_t>(kConnectionCount, success_count + kWaitingCount))
+      submit_storm_call(submitted_count++, kTimeout);
+    simulation.run_for(1ms);
+  }
+  EXPECT_EQ(success_count, kConnectionCount);
+}
+
+// The server would otherwise expire the unconfirmed connections, and the storm would repeat.
+TEST_F(HandshakeStormTest, HandshakeThatOutlastsItsCallIsNotRepeated) {
+  constexpr std::size_t kClientCount = 500;
+  for (std::size_t index = 0; index < kClientCount; ++index) submit_storm_call(index, 5ms);
+  simulation.run_for(10s);
+  ASSERT_LT(std::exchange(success_count, 0), kClientCount / 2);
+  for (std::size_t index = 0; index < kClientCount; ++index) submit_storm_call(index, 1s);
+  simulation.run_for(1s);
+  EXPECT_EQ(success_count, kClientCount);
+  EXPECT_EQ(count_key_exchanges(), kClientCount + 1);
+}
+
 class MultiThreadedHandshakeStormTest : public HandshakeStormTest {
  public:
   MultiThreadedHandshakeStormTest() : HandshakeStormTest(2) {}

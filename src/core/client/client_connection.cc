@@ -287,9 +287,9 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
 
 TimePoint ClientConnection::get_keepalive_time(TimePoint now) const {
   if (liveness_.is_notice_answer_due()) return TimePoint{};
-  // A new connection shows that it works even if no call has a slot yet.
-  const bool has_calls = has_queued_calls() || get_call_count() > 0 ||
-                         (takes_new_calls() && peer_.queued_count > 0 && !liveness_.has_ack());
+  // A new connection confirms itself even if its calls have ended, or the server would expire it.
+  const bool has_calls =
+      has_queued_calls() || get_call_count() > 0 || (takes_new_calls() && !liveness_.has_ack());
   const TimePoint offer_time = link_->keys.get_offer_time(has_calls);
   if (!has_calls || link_->recovery.get_probe_time() != TimePoint::max()) return offer_time;
   if (!liveness_.has_recent_ack(now)) return TimePoint{};

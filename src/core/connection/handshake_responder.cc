@@ -13,6 +13,10 @@ constexpr std::chrono::milliseconds kRetryTokenLifetime{4000};
 static_assert(kRetryTokenLifetime < ConnectionTable::kUnconfirmedTimeout);
 /// About 10 ms of key exchanges.
 constexpr std::size_t kMaxQueuedHellos = 64;
+/// The further entries are for clients that return at their retry time, so that new ones cannot starve them.
+constexpr std::size_t kMaxQueuedHellosWithRetries = 256;
+/// How late a client may return.
+constexpr Duration kRetryTimeTolerance = std::chrono::milliseconds(250);
 /// Behind a longer backlog, the datagrams that arrived during the previous key exchanges go first. Exchanges
 /// would otherwise keep their share however long it grows.
 constexpr Duration kMaxExchangeBacklog = std::chrono::milliseconds(50);
@@ -160,28 +164,42 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
     if (!received.is_fresh)
       return send_notice(received, NoticeReason::kRetry, make_retry_token(received.source, now));
   }
-  if (queue_.size() == kMaxQueuedHellos && !received.is_fresh) return postpone_hello(received, now);
+  const auto retry = retry_times_.find(id);
+  const bool is_due = retry != retry_times_.end() && retry->second <= now;
+  if (is_due) retry_times_.erase(retry);
+  if (queue_.size() >= (is_due && received.is_fresh ? kMaxQueuedHellosWithRetries : kMaxQueuedHellos))
+    return postpone_hello(received, now);
   if (!check_freshness(received, now)) return;
-  if (queue_.size() == kMaxQueuedHellos) {
-    postpone_hello(queue_.front(), now);
-    attempts_.erase(get_attempt_id(queue_.front().hello));
-    queue_.pop_front();
-  }
   if (queue_.empty()) wait_start_time_ = now;
   queue_.push_back(received);
   attempts_[id] = {};
 }
 
 void HandshakeResponder::postpone_hello(const ReceivedHello& received, TimePoint now) {
+  expire_retry_times(now);
   Duration delay = std::max(last_retry_time_ - now, Duration::zero()) + exchange_interval_;
-  if (delay <= kMaxRetryDelay) {
+  const AttemptId id = get_attempt_id(received.hello);
+  if (const auto retry = retry_times_.find(id); retry != retry_times_.end()) {
+    delay = retry->second - now;
+  } else if (delay <= kMaxRetryDelay) {
     last_retry_time_ = now + delay;
+    retry_times_.emplace(id, last_retry_time_);
+    retry_order_.emplace_back(id, last_retry_time_);
   } else {
     // The others must not all return at the end of the schedule.
     delay = kMaxRetryDelay / 2 + kMaxRetryDelay * draw_random<std::uint16_t>(context_.entropy) / 65536;
   }
   send_notice(received, NoticeReason::kBusy, make_retry_token(received.source, now), false,
-              static_cast<std::uint32_t>(delay / std::chrono::microseconds(1)));
+              static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::microseconds>(delay).count()));
+}
+
+void HandshakeResponder::expire_retry_times(TimePoint now) {
+  while (!retry_order_.empty() && retry_order_.front().second + kRetryTimeTolerance < now) {
+    const auto retry = retry_times_.find(retry_order_.front().first);
+    if (retry != retry_times_.end() && retry->second == retry_order_.front().second)
+      retry_times_.erase(retry);
+    retry_order_.pop_front();
+  }
 }
 
 // Under load, the sockets of a thread together spend a third of its time on key exchanges.
@@ -194,8 +212,8 @@ void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
     return;
   const TimePoint end_time = now + budget;
   do {
-    const ReceivedHello received = queue_.back();
-    queue_.pop_back();
+    const ReceivedHello received = queue_.front();
+    queue_.pop_front();
     const AttemptId id = get_attempt_id(received.hello);
     attempts_.erase(id);
     if (const std::optional<Attempt> attempt = accept_connection(received, now)) {
@@ -215,6 +233,7 @@ void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
 }
 
 void HandshakeResponder::expire_attempts(TimePoint receive_horizon) {
+  expire_retry_times(receive_horizon);
   for (std::size_t count = 0; count < kMaxAttemptExpiriesPerPoll && !attempt_order_.empty(); ++count) {
     const auto& [id, expiry_time] = attempt_order_.front();
     if (expiry_time > receive_horizon && attempt_order_.size() <= connections_.get_max_unconfirmed_count())

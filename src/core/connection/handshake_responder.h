@@ -61,6 +61,7 @@ class HandshakeResponder {
   /// Returns nothing if the HELLO gets no connection.
   std::optional<Attempt> accept_connection(const ReceivedHello& received, TimePoint now);
   void expire_attempts(TimePoint receive_horizon);
+  void expire_retry_times(TimePoint now);
   /// A token is no secret. The HELLO's tag covers it, so only the holder of a key can use it. It is valid
   /// only from the IP address of `source`.
   std::uint64_t make_retry_token(const Address& source, TimePoint now) const;
@@ -73,14 +74,14 @@ class HandshakeResponder {
   void send_key_rejection(const ReceivedHello& received);
   void send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value = 0,
                    bool states_service_name = true, std::optional<std::uint32_t> retry_delay_us = {});
-  /// Tells the client of `received` to return after all that were told so before.
+  /// Tells the client of `received` to return after all that were told so before. A retransmitted HELLO keeps
+  /// its retry time.
   void postpone_hello(const ReceivedHello& received, TimePoint now);
 
   CoreContext& context_;
   ConnectionTable& connections_;
   ServerGroup* group_;
   std::size_t socket_index_;
-  /// The newest is served first, because under overload the clients of the others may have given up.
   std::deque<ReceivedHello> queue_;
   /// Since when `queue_` has not been empty.
   TimePoint wait_start_time_;
@@ -91,6 +92,10 @@ class HandshakeResponder {
   Duration exchange_interval_ = std::chrono::microseconds(200);
   /// When the latest postponed HELLO is to return.
   TimePoint last_retry_time_;
+  /// Of the postponed attempts. `retry_order_` has the same entries, earliest first, and those of attempts
+  /// that have returned.
+  std::map<AttemptId, TimePoint> retry_times_;
+  std::deque<std::pair<AttemptId, TimePoint>> retry_order_;
   std::map<AttemptId, Attempt> attempts_;
   /// The answered attempts with their expiry times, oldest first.
   std::deque<std::pair<AttemptId, TimePoint>> attempt_order_;
