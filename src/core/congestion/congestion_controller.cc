@@ -41,8 +41,8 @@ constexpr double kMaxFullGrowthLossRate = kMaxRandomLossRate / 2;
 constexpr double kSparseBytes = 3 * kDatagramBytes;
 /// Limits a gap if the calls have no deadline. A flow learns only from its next ack that a loss has ended.
 constexpr Duration kMaxGap = std::chrono::seconds(1);
-/// A sender's smoothed delivery rate describes an incast only after this many rounds.
-constexpr double kIncastStartRounds = 16;
+/// The mean rate describes an incast only after this many rounds.
+constexpr double kIncastStartRounds = 8;
 /// An ack rounds the server's client count up to a power of two.
 constexpr double kClientCountMargin = 1.25;
 
@@ -243,7 +243,7 @@ void CongestionController::update_share(const AckSample& sample) {
   // matter for the timeout, the others cannot wait for it to fall, so the server's client count gives the
   // share.
   const double equal_rate = decode_rate(sample.load.total_rate) / sample.client_count;
-  is_share_reduced_ = is_incast_starting() && limited_round_count_ < kIncastStartRounds / 2 &&
+  is_share_reduced_ = is_incast_overflowing() && limited_round_count_ < kIncastStartRounds &&
                       kDatagramBytes > equal_rate * to_microseconds(pacer_.limits.max_gap) / 4;
   if (is_share_reduced_)
     share_.rate = std::clamp(kClientCountMargin * equal_rate, share_.rate / 2, share_.rate);
@@ -272,12 +272,13 @@ void CongestionController::update_cwnd_limited_state(bool was_idle, double used_
 // sets no rate, and the queue swings between empty and full. While a backlog meets congestion, the window
 // therefore covers the outcome delay too, and the pacer enforces the resulting rate. Doing so always would
 // make a load step of slow calls wait for the window to grow, and the connection's other calls behind them.
+// An ack gap that exceeds the outcome delay already sets the rate.
 void CongestionController::update_charged_delay() {
   backlog_round_count_ = round_.has_backlog ? backlog_round_count_ + 1 : 0;
   const double outcome_delay = to_microseconds(outcome_delay_);
   const bool was_charged = charged_delay_ > 0;
   if (!was_charged &&
-      (backlog_round_count_ < kMinBacklogRounds || outcome_delay <= base_rtt_ + target_delay_ ||
+      (backlog_round_count_ < kMinBacklogRounds || outcome_delay <= base_rtt_ + target_delay_ + ack_gap_ ||
        !(has_long_queue(delay_ - prober_.get_floor()) || is_lossy())))
     return;
   const double allowed_rate = compute_allowed_rate(delay_);
@@ -342,9 +343,8 @@ double CongestionController::get_max_delay() const {
   return kMaxDelayIncrease * std::max({target_delay_, delay_, 1.0});
 }
 
-bool CongestionController::is_incast_starting() const {
-  return traffic_class_ == TrafficClass::kSmall && is_incast() && is_lossy() &&
-         limited_round_count_ < kIncastStartRounds;
+bool CongestionController::is_incast_overflowing() const {
+  return traffic_class_ == TrafficClass::kSmall && is_incast() && is_lossy();
 }
 
 bool CongestionController::is_accelerating() const { return short_queue_rounds_ > kAccelerationDelayRounds; }
@@ -474,9 +474,10 @@ void CongestionController::publish_limits() {
                 kBurstLinkFraction * (target_bytes / share_.fraction - kBaseTargetBytes)}));
   limits.send_gap_ns_per_byte = 1000 / pacing_rate;
   limits.ack_gap_ns_per_byte = ack_gap_ * (1000 / kDatagramBytes);
-  // The senders follow the mean of these rates, which would otherwise lag behind their cuts.
+  // The senders follow the mean of these rates, which would otherwise lag behind their cuts. If responses are
+  // lost, `delivery_rate_` also counts both a request and its copy, and a mean of that sustains the overflow.
   const double rate =
-      is_incast_starting() ? std::min(delivery_rate_, compute_allowed_rate(delay_)) : delivery_rate_;
+      is_incast_overflowing() ? std::min(delivery_rate_, compute_allowed_rate(delay_)) : delivery_rate_;
   rate_code_ = limited_rounds_ > 0 ? encode_rate(rate) : 0;
 }
 

@@ -101,8 +101,8 @@ class CongestionController {
   void publish_limits();
 
   bool is_incast() const { return share_.fraction < kIncastShare; }
-  /// True in the first rounds of small calls in an incast that overflows a queue.
-  bool is_incast_starting() const;
+  /// True for small calls in an incast that overflows a queue.
+  bool is_incast_overflowing() const;
   bool is_lossy() const { return losses_.get_mean_rate() > kOverflowLossRate; }
   /// Returns the mean network round-trip time of the round, less `base_rtt_`.
   double compute_round_delay() const;
