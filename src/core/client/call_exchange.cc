@@ -435,7 +435,8 @@ void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
 
 void CallExchange::record_outcome(const DetachedCall& call, TimePoint now) {
   if (call.pending_time == TimePoint{}) return;
-  record_outcome_delay(now - call.pending_time);
+  // After a timeout or a cancellation, `pending_time` is that of the answer to the CANCEL.
+  if (!call.is_completed) record_outcome_delay(now - call.pending_time);
   poller_.record_outcome(call, now);
   delays_.end_deferral(call, now);
   poll_stall_detector_.record_progress();
