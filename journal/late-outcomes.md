@@ -41,7 +41,7 @@ Of 14 seeds with 4 clients, 13 stay under 1%, and one has 1.7%.
 ## Real sockets
 
 `bench/run incast/deferred incast/replicated`: 300 clients in closed loops, three runs of 3 s on an idle machine. **Only replicated requests at 1 Gbit/s meet the targets** of 90% goodput, 2% drops and no timeout.
-The rows are new, so there is no earlier figure, and the causes were not traced.
+The rows are new, so there is no earlier figure, and [the causes](incast-of-responses.md) were traced afterwards.
 
 | Handlers | Bottleneck | Goodput | Queue drops | Timeouts |
 |---|---|---|---|---|

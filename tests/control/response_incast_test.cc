@@ -47,10 +47,11 @@ TEST_F(ResponseIncast, OverflowEndsBesideLightClients) {
   EXPECT_LT(record_value("light_p99_ms", static_cast<double>(light_latency.get_quantile(0.99) / 1.0ms)), 10);
 }
 
-TEST_F(ResponseIncast, WorkerCallsRarelyTimeOutAfterTheStart) {
-  start_worker_incast(*this);
-  ASSERT_GT(measure_goodput(400ms, 600ms), 65'000);
-  EXPECT_LT(count_failures(), 30);
+TEST(WorkerIncast, CallsRarelyTimeOutAfterTheStart) {
+  Star star(true, 1);
+  start_worker_incast(star);
+  ASSERT_GT(star.measure_goodput(400ms, 600ms), 65'000);
+  EXPECT_LT(star.count_failures(), 30);
 }
 
 // Inline handlers reach 105,000 calls/s.
