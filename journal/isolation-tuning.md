@@ -44,3 +44,23 @@ Change 1 brings the first row within its target, and change 2 the fourth. The ot
 
 One sender on 1 Gbit/s raised the p99 from 348 to 401 us in one run on a quiet Intel host, and from 311 to 1,212 us in the quietest run on the EPYC. While vCPUs waited for their host, it was 10 to 30 ms, and 0.7 to 16 ms without any transfer.
 That fits the host's wake-up as the cause, and no change was aimed at it.
+
+## In virtual time
+
+The miss appears once a send costs processor time. Cells are the p99 of the small calls in us, alone and beside 8 senders of 4 MB requests, at 1 Gbit/s and 1% loss, with one seed.
+
+| Hosts | 8 callers on the senders' connections | 600 callers |
+|---|---|---|
+| No costs | 20, 180 | 26, 278 |
+| 4 us per received batch | 32, 221 | 48, 315 |
+| Also 8 us per sent batch | 69, 385 | 112, 1,064 |
+
+The delay thus depends on the hosts' cost per batch, and its mechanism was not traced further. Without the allowance for the hosts' delay, the last cell rose to 1,376 us, so virtual time does not support that lead.
+
+## A client thread that pulls saturate
+
+A thread that can receive 95 MB/s pulls from 20 servers over 2 ms. Its small calls have a p50 of 19 ms, and of 3 ms on a short path; an earlier figure of 128 ms did not recur.
+A client's `BulkDelayController` counts only bytes, and spaces no transfers below 250 MB/s. A server's also [counts time](transfer-time-share.md). Charging the client's true cost per datagram, as a constant, confirmed the cause:
+the p50 fell to 2.2 ms. **It was not kept,** because the transfers fell from 92 to 22 MB/s, and a lone transfer still gave 4.7 ms.
+
+**Tests.** `KnownIssue.UploadsAddUnder500MicrosecondsOnHostsWithSlowSends` and `PullsOfASlowClientThreadAddUnderOneMillisecond`.
