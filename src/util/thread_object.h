@@ -1,43 +1,34 @@
 #pragma once
 
-#include <pthread.h>
-
-#include <utility>
+#include <memory>
 
 namespace crpc::detail {
 
-/// Calls a function when a thread that has registered itself ends. `exit` and `dlclose` do not call it.
-class ThreadExitKey {
- public:
-  explicit ThreadExitKey(void (*function)(void*)) : is_valid_(pthread_key_create(&key_, function) == 0) {}
-  ThreadExitKey(const ThreadExitKey&) = delete;
-  ThreadExitKey& operator=(const ThreadExitKey&) = delete;
-  ~ThreadExitKey() {
-    if (is_valid_) pthread_key_delete(key_);
-  }
+/// An object that is destroyed when its thread ends. `exit` and `dlclose` do not destroy it.
+struct ThreadObject {
+  virtual ~ThreadObject() = default;
 
-  void register_current_thread() const {
-    if (is_valid_) pthread_setspecific(key_, this);
-  }
-
- private:
-  pthread_key_t key_{};
-  const bool is_valid_;
+  /// The object that the thread created before this one.
+  std::unique_ptr<ThreadObject> previous;
 };
 
-/// Returns the calling thread's instance of `T`, which is destroyed when that thread ends.
+void attach_to_current_thread(std::unique_ptr<ThreadObject> object);
+
+/// Returns the calling thread's instance of `T`.
 ///
 /// Use it instead of a thread_local object with a destructor. Registering that destructor takes the dynamic
 /// loader's lock, which `dlopen` holds while a static initializer waits for a call.
 template <class T>
 T& get_thread_object() {
-  static constinit thread_local T* object = nullptr;
-  if (object == nullptr) [[unlikely]] {
-    static const ThreadExitKey key([](void*) { delete std::exchange(object, nullptr); });
-    object = new T();
-    key.register_current_thread();
-  }
-  return *object;
+  static constinit thread_local T* instance = nullptr;
+  struct Owner final : ThreadObject {
+    Owner() { instance = &value; }
+    ~Owner() override { instance = nullptr; }
+    T value{};
+  };
+  if (instance == nullptr) [[unlikely]]
+    attach_to_current_thread(std::make_unique<Owner>());
+  return *instance;
 }
 
 }  // namespace crpc::detail
