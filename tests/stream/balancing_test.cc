@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "stream/stream_fixture.h"
 
 namespace crpc::stream_test {
@@ -33,6 +35,40 @@ TEST(BalancedStreamTest, StaysWithOneServer) {
   }
   EXPECT_TRUE(sync_wait(writer.close()).is_ok());
   EXPECT_EQ(message_counts, (std::vector{30, 0, 0}));
+}
+
+TEST(KnownIssue, StreamOfABalancedSessionSharesItsSlots) {
+  static constexpr std::uint32_t kSlotCount = 4;
+  static constexpr MethodId kHeldMethod = kStream + 1;
+  const auto count_excess_slots = [](BalancingPolicy policy) {
+    testing::Simulation simulation;
+    std::vector<ServerCall> held_calls;
+    const auto start_service = [&held_calls](Server& server, Client& /*client*/) {
+      register_stream(server, kStream, [](ServerCall&) { return StreamHandler([](StreamMessage&) {}); });
+      server.register_method(kHeldMethod,
+                             [&held_calls](ServerCall call) { held_calls.push_back(std::move(call)); });
+      return nullptr;
+    };
+    testing::Node& server = simulation.add_service(start_service, {.service_name = "log"});
+    testing::Node& other_server = simulation.add_service(start_service, {.service_name = "log"});
+    Endpoint& client = simulation.add_client({.log = discard_log}).get_endpoint();
+    const Session session =
+        client.open_session(ServerName({server.get_address(), other_server.get_address()}),
+                            {.slot_count = kSlotCount, .service_name = "log", .balancing_policy = policy});
+    const StreamWriter writer = sync_wait(open_stream(session, kStream));
+    for (std::uint32_t count = 0; count < 4 * kSlotCount; ++count)
+      session.call(kHeldMethod, ByteView(), {.timeout = 60s}, [](const CallResult& /*result*/) {});
+    simulation.run_for(100ms);
+    const std::uint64_t held_count = held_calls.size();
+    EXPECT_EQ(held_count, policy == BalancingPolicy::kOrdered ? kSlotCount : 2 * kSlotCount);
+    server.pause();
+    EXPECT_TRUE(writer.try_write(as_bytes("a")));
+    simulation.run_for(10ms);
+    return client.get_statistics().slots_in_use - held_count;
+  };
+  ASSERT_EQ(count_excess_slots(BalancingPolicy::kOrdered), 0U);
+  const std::uint64_t excess_count = count_excess_slots(BalancingPolicy::kFewestOutstanding);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_count, 0U), "excess_count");
 }
 
 }  // namespace
