@@ -152,7 +152,9 @@ void CongestionController::record_ack(AckSample sample) {
   // Without loss, the cause may be an RTT probe that has emptied a deep queue.
   if (sample.has_rtt_collapsed && is_lossy()) [[unlikely]]
     restart_flow(sample);
-  pacer_.limits.max_gap = std::min(sample.max_wait, kMaxGap);
+  // A call that was submitted after its deadline gives a `max_wait` of zero, and thus an infinite pacing
+  // rate.
+  pacer_.limits.max_gap = std::clamp(sample.max_wait, Duration(1), kMaxGap);
   ack_time_ = sample.now;
   smoothed_rtt_ = sample.smoothed_rtt;
   round_.network_rtt_sum += sample.network_rtt;
