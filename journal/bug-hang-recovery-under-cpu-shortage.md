@@ -20,3 +20,11 @@ Eight further runs of 15 s alternated with 5f3382d on those cores, and all passe
 
 With two clusters on 4 cores, that scenario missed its 5 s in 9 of 20 runs, and 5f3382d in 7 of 20 alternating ones. In the three records that were read, the late workload was a stream or the lone 4 MB call.
 That call waited up to 2.4 s for its predecessor, was admitted, and then took about 3 s beside the closed loops of small calls.
+
+## With protocol 3
+
+At a load average above 100 on 32 cores, `hang` missed its limit in 3 of 15 runs, `api` in 5 of 11, and `hang-tasks` in about half of them while up to seven clusters ran at once.
+In 15 of the 17 records that were classified, only the lone 4 MB calls were late. The other two showed a [connection without a free window](late-outcomes.md#a-timeout-of-zero-closed-the-window), which is fixed.
+
+In another failure of `hang`, a lone call with a timeout of 10 s had been transmitted to the thread that then hung. That is correct: only that thread knows whether the call ran, so promise 1 forbids sending it elsewhere.
+The scenario's limit of 5 s does not allow for it, and was left unchanged.

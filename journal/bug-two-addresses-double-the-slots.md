@@ -1,6 +1,6 @@
 # Two routes to one server doubled a session's slots
 
-**Found by** the model that built [balancing](balancing.md), and independently by `tests/chaos/run api --seed 3`, which reported `slots_exceeded` in two of its runs.
+**Found by** the model that built [balancing](balancing.md), and independently by `tests/chaos/run api --seed 3`, which reported `slots_exceeded` in one of four complete runs.
 
 **Symptom.** A balanced session with 4 slots had 8 calls on a server that its name lists under two addresses, as a dual-stack host name does. Promise 3 allows 4 on each server.
 A session with the default policy needed no second address of the server: it sent calls to the standby's member while the primary failed, and then moved there itself.

@@ -51,3 +51,11 @@ The rows are new, so there is no earlier figure, and [the causes](incast-of-resp
 | Replicated | Requests, 1 Gbit/s | 90% | 0.2 to 0.3% | 0 |
 | Replicated | Responses, 250 Mbit/s | 70 to 73% | 3.8 to 8.7% | 188 to 279 |
 | Replicated | Responses, 1 Gbit/s | 77 to 78% | 0.1 to 0.2% | 0 |
+
+## A timeout of zero closed the window
+
+In three runs of `tests/chaos/run hang-tasks`, one connection sent no call for over 9 s. Its dump showed a window of 5,686 bytes, nothing in flight, and `congestion_window` as the limit.
+A long pacing gap, the backoff after a refusal and a blocked handshake were wrong guesses.
+
+The paced rate is at least one datagram per quarter of the latest expired timeout. A call that is submitted after its deadline has a timeout of zero, so that rate was infinite, and the burst size converted to zero bytes.
+The gap is now at least 1 ns. `ZeroTimeout.PacedBacklogOfSlowCallsKeepsAFreeWindow` fails without that. The cause was derived from the dump and the code; no run recorded the burst size itself.
