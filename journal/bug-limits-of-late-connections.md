@@ -26,6 +26,37 @@ With 16 or more late connections, such refusals can still outlast their cause by
 
 **Tests.** `LimitedConnection.RefusalsOfSlowDeferredResponsesEndAfterAPause` and `RefusalsOfSeveralClientsEndAfterAPause`. The [refusals beside a hung thread](bug-hang-recovery-under-cpu-shortage.md) have the same message; whether they have this cause is not known.
 
+## Mostly fixed: late connections starved
+
+**Symptom.** A model tester ran seven clients through `tbf` at 200 Mbit/s, with a timeout of 2 s. Four fetched 1 MiB, and three sent and fetched 1 MiB. One or two of the three were refused for 8 to 26 s without a success.
+Virtual time showed it only once a pause had made such a client late: it then finished 0 calls in 24 s on most seeds.
+
+**Causes.** The request and the response divided the call's time by their sizes. A two-way call thus needed half the backlog at which one-way calls kept the link.
+And connections that were never late are not limited, so their backlog alone could exceed every late connection's threshold.
+
+| Variant | Result |
+|---|---|
+| The response counts the whole time | Two-way calls still starved beside large requests, with 24 clients |
+| Both directions count the whole time | None starved in virtual time. With real processes, clients still went 3 to 12 s without a success |
+| **That, and a connection's only transfer counts one message per other connection** | The longest gap in six runs with real processes was 1.8 s |
+
+**Cost.** 200 connections with 64 KiB each way keep about 280 calls/s instead of 330, of 440. The mean of `transfer-load` on 30 seeds went from 94.0 to 93.8%.
+
+**Open.** With 24 clients, one finished 0 or 1 calls in 8 s on 2 of 11 seeds. The cause is not traced; admission keeps no order among refused connections. The test is `KnownIssue.DozensOfClientsAllProgressOnAnOverloadedLink`.
+
+## Open: a slow connection gets the others refused
+
+`KnownIssue.LongResponsesKeepTheGoodputWithEverySeed` failed on 6 of 40 seeds, before the change for starvation. In the traced seed, transfers queued in their clients until shortly before their deadlines, where they need any rate.
+The granted rates reached twice the throughput, and nearly all connections became late. For 200 ms the server was then idle and refused almost every call, while the remaining transfers moved at 10 MB/s. Why they stay that slow is not traced.
+
+| Variant, none kept | Seeds of 40 under 850 calls/s | Worst |
+|---|---|---|
+| Unchanged | 6 | 486 |
+| Admission uses at least the throughput at which the connection became late | 2 | 668 |
+| A limit ends as soon as the throughput has halved | 4 | 706 |
+| Every late connection gets a GRANT | 6 | 678 |
+| Every transfer past half of its timeout gets a GRANT | 2 | 770 |
+
 ## It ends too early
 
 **Symptom.** Seeds 880017 and 880020 of `transfer-load` kept 77 to 78% of the goodput, against a target of 80%. At bf014cb they keep 83% and 80%, and 1 of 30 fresh overloads misses.

@@ -1,5 +1,7 @@
 // Grants limit only the transfers that share an overloaded link.
 
+#include <gtest/gtest-spi.h>
+
 #include "control/control_fixture.h"
 #include "core/server/call_holder.h"
 
@@ -137,6 +139,62 @@ TEST(LimitedConnection, RefusalsOfSeveralClientsEndAfterAPause) {
   ASSERT_LT(star.measure_goodput(2s, 2s), 27);
   EXPECT_GT(star.measure_goodput(12s, 2s), 29);
   EXPECT_EQ(star.count_failures(), 0);
+}
+
+/// Every second client has large requests and responses, and the others have `one_way_shape`. Two of the
+/// former become late through a pause. Returns the fewest successes of any client in 8 s; 175 fit the link.
+std::uint64_t count_min_successes(int client_count, const CallShape& one_way_shape,
+                                  std::uint64_t seed = get_test_seed()) {
+  Star star(/*isolated_endpoints=*/true, seed);
+  star.start_server(
+      {.latency = 50us},
+      {.ingress_bits_per_second = 200e6, .ingress_queue_bytes = 380'000, .egress_bits_per_second = 200e6});
+  std::vector<const CallStream*> streams;
+  for (int index = 0; index < client_count; ++index) {
+    CallStream& stream =
+        star.add_client(index % 2 == 0 ? one_way_shape : CallShape{1 << 20, 1 << 20, {.timeout = 2s}});
+    stream.start_bursts(star.last_client->get_endpoint(), 1, 150ms);
+    streams.push_back(&stream);
+    star.simulation.run_for(std::chrono::microseconds(star.workload.random() % 150'000));
+  }
+  star.simulation.run_for(6s);
+  for (const std::size_t index : {1U, 3U}) star.clients[index]->pause();
+  star.simulation.run_for(2s);
+  for (const std::size_t index : {1U, 3U}) star.clients[index]->resume();
+  EXPECT_GT(star.measure_goodput(4s, 8s), 18);
+  return std::ranges::min(streams, {}, &CallStream::ok_count)->ok_count;
+}
+
+TEST(LimitedConnection, TwoWayTransfersDoNotStarveBesideLargeResponses) {
+  EXPECT_GE(count_min_successes(7, {32, 1 << 20, {.timeout = 2s}}), 8U);
+}
+
+TEST(LimitedConnection, TwoWayTransfersDoNotStarveBesideLargeRequests) {
+  EXPECT_GE(count_min_successes(24, {1 << 20, 32, {.timeout = 2s}}), 2U);
+}
+
+// An equal share is 7 calls.
+TEST(KnownIssue, DozensOfClientsAllProgressOnAnOverloadedLink) {
+  std::uint64_t success_count = 2;
+  for (std::uint64_t seed = 11; seed <= 50 && success_count >= 2; ++seed)
+    success_count = count_min_successes(24, {1 << 20, 32, {.timeout = 2s}}, seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(success_count, 2U), "success_count");
+}
+
+// The three connections that were never late fill the link, and keep a backlog.
+TEST(LimitedConnection, IsNotStarvedByUnlimitedConnections) {
+  Star star;
+  star.start_server({.latency = 50us}, {.egress_bits_per_second = 200e6, .egress_queue_bytes = 380'000});
+  const CallShape shape{32, 1 << 20, {.timeout = 2s}};
+  CallStream& stream = star.add_client(shape);
+  stream.start_bursts(star.last_client->get_endpoint(), 1, 150ms);
+  star.simulation.run_for(920ms);  // A response is in progress.
+  star.last_client->pause();
+  for (int index = 0; index < 3; ++index) star.add_client(shape).start_closed_loop(5);
+  star.simulation.run_for(3s);
+  star.clients.front()->resume();
+  EXPECT_GT(star.measure_goodput(1s, 4s), 18);
+  EXPECT_GE(stream.ok_count, 8U);
 }
 
 // The link carries 14 of the 50 requests within their timeout, and the measured one has the last deadline.

@@ -39,10 +39,12 @@ bool TransferBacklog::admit_transfer(const NewTransfer& transfer, TimePoint now)
   if (is_mostly_idle_ || position == flows_.end() || now >= position->second.limit_end_time) return true;
   Flow& flow = position->second;
   if (transfer.is_shed_by_client && flow.transfer_count == entries_.size()) return true;
-  const std::size_t backlog_bytes =
-      static_cast<std::size_t>(std::max(granted_rate_, 0.0) *
-                               (median_timeout_ / std::chrono::duration<double>(1))) +
-      transfer.pending_bytes;
+  auto backlog_bytes = static_cast<std::size_t>(std::max(granted_rate_, 0.0) *
+                                                (median_timeout_ / std::chrono::duration<double>(1)));
+  // A connection's only transfer gets an equal share of the link, however many the others have queued.
+  if (flow.transfer_count == 0)
+    backlog_bytes = std::min(backlog_bytes, (flows_.size() - 1) * transfer.message_bytes);
+  backlog_bytes += transfer.pending_bytes;
   const double throughput = get_max_throughput();
   // The limit runs out if the throughput falls: the overload has ended, or the connections share no
   // bottleneck. It also does if most are not late, because they would starve this one.

@@ -55,13 +55,9 @@ RefusalReason AdmissionController::check_link(const ServerConnection& connection
   const auto admit_message = [&](TransferBacklog& backlog, std::size_t message_bytes,
                                  std::size_t pending_bytes, bool is_shed_by_client) {
     if (message_bytes < kMinTrackedTransferBytes) return true;
-    // The request and the response divide the time by their sizes.
-    const double fraction =
-        static_cast<double>(message_bytes) / static_cast<double>(request_bytes + response_bytes);
+    // Each direction counts the whole time. A part of it would starve a call beside one-way transfers.
     return backlog.admit_transfer(
-        {connection.id, message_bytes, pending_bytes,
-         std::chrono::duration_cast<Duration>(fraction * time_remaining), is_shed_by_client},
-        now_);
+        {connection.id, message_bytes, pending_bytes, time_remaining, is_shed_by_client}, now_);
   };
   return admit_message(shared_state_.pushes, request_bytes, 0, true) &&
                  admit_message(shared_state_.pulls, response_bytes,
