@@ -30,6 +30,7 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time, Dur
   batch_delay_ =
       std::min(recovery_.get_batch_delay(TrafficClass::kSmall), context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
+  flows_[TrafficClass::kSmall].get_pacer().record_hold(hold_duration, arrival_time);
   if (flows_.has_bulk_flow())
     exchange_.get_transfers().set_link_full(!flows_[TrafficClass::kBulk].is_accelerating());
   // The latest batch may have followed an interval from before an idle period. Otherwise an interval is at

@@ -35,14 +35,31 @@ class Pacer {
     if (byte_count == 0) return 0;
     const std::size_t cost_bytes = byte_count + kPacketHeaderBytes;
     bytes_in_flight_ += cost_bytes;
-    max_bytes_in_flight_ = std::max(max_bytes_in_flight_, bytes_in_flight_);
+    max_bytes_in_flight_ = std::max(max_bytes_in_flight_, count_unheld_bytes());
     const TimePoint start_time = std::max(departure_time_, now - kTimerGranularity);
     departure_time_ = start_time + compute_gap(limits.send_gap_ns_per_byte, cost_bytes);
     if (now < limits.probe_end_time) [[unlikely]]
       departure_time_ = std::max(departure_time_, compute_probe_departure_time(cost_bytes, start_time, now));
     return cost_bytes;
   }
-  void release_packet(std::size_t cost_bytes) { bytes_in_flight_ -= cost_bytes; }
+  void release_packet(std::size_t cost_bytes) {
+    bytes_in_flight_ -= cost_bytes;
+    released_bytes_ += cost_bytes;
+  }
+  /// The server has held the latest ack for `hold_duration`, until a commit. Packets that wait there are not
+  /// in the network, so their mean size, the rate times that duration, takes nothing from the window.
+  void record_hold(Duration hold_duration, TimePoint now) {
+    if (hold_duration == Duration::zero() && held_bytes_ == 0) [[likely]] {
+      released_bytes_ = 0;
+      return;
+    }
+    const Duration period = kHoldPeriods * std::max(hold_duration, hold_duration_);
+    const Duration elapsed = std::max(now - std::exchange(hold_time_, now), Duration::zero());
+    const auto byte_time = static_cast<std::int64_t>(held_bytes_) * period +
+                           static_cast<std::int64_t>(std::exchange(released_bytes_, 0)) * hold_duration;
+    held_bytes_ = static_cast<std::size_t>(byte_time / (period + elapsed + Duration(1)));
+    if (hold_duration > Duration::zero()) hold_duration_ = hold_duration;
+  }
   /// The gap is random, so that the senders of an incast do not stay synchronized.
   void apply_ack_gap(std::size_t acked_bytes, TimePoint now) {
     if (limits.ack_gap_ns_per_byte == 0) return;
@@ -78,7 +95,7 @@ class Pacer {
   std::size_t get_free_window() const { return std::min(get_unused_window(), limits.burst_bytes); }
   /// As get_free_window, without the limit of one burst.
   std::size_t get_unused_window() const {
-    return limits.window_bytes - std::min(limits.window_bytes, bytes_in_flight_);
+    return limits.window_bytes - std::min(limits.window_bytes, count_unheld_bytes());
   }
   std::size_t get_bytes_in_flight() const { return bytes_in_flight_; }
   TimePoint get_departure_time() const { return departure_time_; }
@@ -91,6 +108,12 @@ class Pacer {
   /// A flow may skip one timeout of its gaps, and beyond that this part of the time.
   static constexpr int kSkippedTimeDivisor = 16;
 
+  /// The mean of the held bytes covers this many hold durations.
+  static constexpr int kHoldPeriods = 4;
+
+  std::size_t count_unheld_bytes() const {
+    return bytes_in_flight_ - std::min(bytes_in_flight_, held_bytes_);
+  }
   static Duration compute_gap(double ns_per_byte, std::size_t byte_count) {
     return Duration(static_cast<Duration::rep>(ns_per_byte * static_cast<std::uint32_t>(byte_count)));
   }
@@ -115,6 +138,12 @@ class Pacer {
   std::minstd_rand jitter_source_;
   std::size_t bytes_in_flight_ = 0;
   std::size_t max_bytes_in_flight_ = 0;
+  std::size_t held_bytes_ = 0;
+  /// Since the latest record_hold.
+  std::size_t released_bytes_ = 0;
+  /// The latest that was not zero, and the time of the latest ack while bytes were held.
+  Duration hold_duration_{};
+  TimePoint hold_time_;
   TimePoint departure_time_;
   /// From this time on, no skipped time counts against the limit of shorten_ack_gap.
   TimePoint skip_recovery_time_;
