@@ -87,7 +87,8 @@ void ClientConnection::set_state(State state) {
 void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   const Duration silence_duration = handshake_.get_silence_duration();
   if (peer_.queued_count > 0) peer_.health.record_demand(now);
-  if (!peer_.health.has_recent_demand(now)) {
+  // The next attempt would lose the retry time, and start with a burst of HELLOs.
+  if (!peer_.health.has_recent_demand(now) && !handshake_.is_postponed()) {
     peer_.health.mark_up();
     return set_state(State::kClosed);
   }

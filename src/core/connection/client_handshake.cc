@@ -80,8 +80,8 @@ void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, 
 void Handshake::schedule_next_hello(Duration min_backoff, TimePoint now) {
   backoff_ = unanswered_count_ == 0 ? kFirstHelloInterval
                                     : std::min(backoff_ * backoff_factor_, ProbeBackoff::kMaxInterval);
-  const Duration interval =
-      std::max({min_backoff, backoff_, kFirstHelloInterval * (1 << min_backoff_exponent_)});
+  const Duration interval = std::max({min_backoff, backoff_, is_postponed() ? retry_delay_ : Duration::zero(),
+                                      kFirstHelloInterval * (1 << min_backoff_exponent_)});
   const auto jitter = std::to_integer<int>(id_.client_nonce[unanswered_count_++ % id_.client_nonce.size()]);
   last_hello_time_ = now;
   hello_time_ = now + interval + interval * jitter / 512;
@@ -147,6 +147,7 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice, Duration
       return std::nullopt;
     case NoticeReason::kBusy:
       retry_token_ = notice.value;
+      retry_delay_ = retry_delay;
       postpone_hello(now + retry_delay);
       return std::nullopt;
     case NoticeReason::kDraining:

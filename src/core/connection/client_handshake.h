@@ -77,6 +77,8 @@ class Handshake {
   }
   /// The next HELLOs drive a search for another server, and so follow each other sooner.
   void hasten_hellos() { backoff_factor_ = 2; }
+  /// True if a busy server has answered one of the latest HELLOs.
+  bool is_postponed() const { return busy_lifetime_ > 0; }
   bool has_refusal() const { return refusal_error_.has_value(); }
   /// True if a server has answered one of the latest HELLOs, although not with WELCOME.
   bool has_recent_answer() const {
@@ -125,6 +127,8 @@ class Handshake {
   TimePoint last_hello_time_;
   TimePoint hello_time_;
   Duration backoff_{};
+  /// The latest retry delay of a busy server. It also spaces the retransmissions, which meet the same load.
+  Duration retry_delay_{};
   /// A burst of clients sends each HELLO before any sees an answer, so the intervals grow quickly.
   int backoff_factor_ = 5;
   Duration silence_duration_{};

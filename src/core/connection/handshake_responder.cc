@@ -22,8 +22,9 @@ constexpr Duration kRetryTimeTolerance = std::chrono::milliseconds(250);
 constexpr Duration kMaxExchangeBacklog = std::chrono::milliseconds(50);
 /// A longer measurement includes a pause of the thread.
 constexpr Duration kMaxExchangeDuration = std::chrono::milliseconds(1);
-/// At this interval, 100,000 waiting clients take about half of a server thread.
-constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
+/// At this interval, 100,000 waiting clients take about a fifth of a server thread.
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(2500);
+static_assert(kMaxRetryDelay * 3 / 2 < kRetryTokenLifetime);
 constexpr Duration kMaxExchangeGap = std::chrono::milliseconds(10);
 constexpr std::size_t kMaxAttemptExpiriesPerPoll = 32;
 
