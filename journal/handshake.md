@@ -118,6 +118,41 @@ at 100 calls/s took 537 to 797 ms before both changes, 14 to 18 ms with them, an
 
 What remains is the first burst of probes and HELLOs, which shares the sockets with calls, as it did in protocol 2. Spreading the first HELLO after a RESET is untried.
 
+## 100,000 connections
+
+The row "100k on a connection each" of `bench/run sessions` failed 68% of its calls, against none in 5dc1139, and still printed "met", because it checked only memory.
+The guess that the load did not wait for its connections was half right. It pinged every session, 1,536 at a time, but skipped a server after one failed ping. Those pings need 0.25 s of
+key exchanges, yet some waited for over 1 s. Each cause was reproduced in virtual time.
+
+| Cause | Change | Effect |
+|---|---|---|
+| A client that returned at its retry time could be evicted from the newest-first queue and wait through the whole schedule again. Each retransmitted HELLO also took a retry time | A FIFO queue with entries reserved for returning clients, and one retry time per attempt. They were not measured separately | With 1,500 clients waiting at a time, 1,680 of 3,000 calls succeeded within 510 ms before the load stalled. Now all do, and finish after 531 ms, of which key exchanges take 450 |
+| A handshake that outlasted its call sent no packet, so the server expired the connection after 5 s | A new connection always confirms itself | 501 key exchanges instead of 983 for 501 connections |
+
+Newest-first had protected the server from clients that gave up, which they no longer do at once. The generator now repeats a ping that timed out while others succeeded, and reports the time to connect.
+In one run at a load average of 90 on 32 cores, all connected in 17.3 s, and then no call failed at 49,700 calls/s, with a median of 30 us.
+
+**Under open-loop load the storm still collapsed.** When the calls themselves start the 100,000 handshakes, the clients send 300,000 HELLOs/s, and a simulated server completes 500 exchanges/s.
+Runs on real sockets showed a collapse too, but the machine was too busy to compare variants. The simulation below is a tenth of that size, with 5,000 calls/s, 1 ms per exchange and 80 us per datagram.
+The queue of 64 is not scaled, which favours the server.
+
+| Variant | HELLOs in the 10th second | Exchanges after 20 s |
+|---|---|---|
+| The two changes above | 24,812 | 4,611 |
+| Retransmissions at least the stated retry delay apart | 15,332 | 4,422 |
+| That, and retry delays of up to 2.5 s instead of 1 s | 8,434 | 4,073 |
+| That, and a postponed handshake continues without calls, with delays of up to 1 s | 11,366 | 4,319 |
+| **Chosen:** all three | 2,996 | 7,290 |
+| All three, and exchanges keep their share behind a backlog | 36,178 | 10,299, but no call succeeds |
+
+No change helps by itself, because exchanges wait until the socket's backlog is gone. With 40 us per datagram, the last call now fails in the 17th second instead of the 23rd.
+With 60 us it fails in the 22nd, where all calls still failed after 44 s.
+
+**Cost.** If a server stops after it postponed a client, that client's next HELLOs are as far apart as the stated delay, and it declares the server down that much later.
+
+**Still open.** The first seconds go to HELLOs. With 80 us per datagram, nearly all calls fail again once 83% are connected, and still do after 40 s, when all are; that was not traced.
+The server's side of an exchange takes 108 us, of which two X25519 operations take 83, so fewer OpenSSL allocations could save a quarter at most. That was not tried.
+
 ## The size of a HELLO
 
 No answer may exceed its HELLO. Padding every HELLO to 256 bytes was simplest, and failed twice: it did not cross an IPv6 route with an MTU of 300, and after 300 simultaneous
