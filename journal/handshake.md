@@ -149,6 +149,7 @@ No change helps by itself, because exchanges wait until the socket's backlog is 
 With 60 us it fails in the 22nd, where all calls still failed after 44 s.
 
 **Cost.** If a server stops after it postponed a client, that client's next HELLOs are as far apart as the stated delay, and it declares the server down that much later.
+`HealthyServerIsNotDeclaredDown` now fails on 11 of 110 seeds, against 2, from the first two changes on. The untested guess is that the gaps of the old schedule had kept the socket's queue shorter.
 
 **Still open.** The first seconds go to HELLOs. With 80 us per datagram, nearly all calls fail again once 83% are connected, and still do after 40 s, when all are; that was not traced.
 The server's side of an exchange takes 108 us, of which two X25519 operations take 83, so fewer OpenSSL allocations could save a quarter at most. That was not tried.

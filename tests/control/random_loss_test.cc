@@ -198,20 +198,20 @@ TEST(RandomLoss, FanOutBesidePendingCallsKeepsItsRateUnderLoss) {
   EXPECT_GT(measure_fraction(80), kMinRateFraction);
 }
 
-class SaturatedServerUnderLoss : public ControlTest {
- protected:
-  void start_saturating_clients() {
-    simulation.set_default_link({.faults = {.loss = kStandardLoss.loss, .delay = 550us, .jitter = 1ms}});
-    start_inline_server(2us, {.hardware = {.receive_queue_bytes = std::size_t{16} << 20,
-                                           .cpu_per_batch = 20us,
-                                           .cpu_per_datagram = 50us}});
-    for (int index = 0; index < 1080; ++index) add_client({272, 272, {.timeout = 5s}}).start_closed_loop(12);
-  }
-};
+void start_saturating_clients(Star& star) {
+  star.simulation.set_default_link({.faults = {.loss = kStandardLoss.loss, .delay = 550us, .jitter = 1ms}});
+  star.start_inline_server(2us, {.hardware = {.receive_queue_bytes = std::size_t{16} << 20,
+                                              .cpu_per_batch = 20us,
+                                              .cpu_per_datagram = 50us}});
+  for (int index = 0; index < 1080; ++index)
+    star.add_client({272, 272, {.timeout = 5s}}).start_closed_loop(12);
+}
+
+using SaturatedServerUnderLoss = ControlTest;
 
 // The server's queue of about 100 ms is empty for a moment during each RTT probe.
 TEST_F(SaturatedServerUnderLoss, ManyClientsSendFewProbes) {
-  start_saturating_clients();
+  start_saturating_clients(*this);
   simulation.run_for(3s);
   const double first_probe_count = sum_counter(&Statistics::probes_sent);
   // A datagram holds five calls.
@@ -221,18 +221,32 @@ TEST_F(SaturatedServerUnderLoss, ManyClientsSendFewProbes) {
 }
 
 // Closed loops set wait_for_ready, so each client also makes one call per second without it.
-TEST_F(SaturatedServerUnderLoss, HealthyServerIsNotDeclaredDown) {
-  start_saturating_clients();
+int count_unavailable_calls(std::uint64_t seed) {
   int unavailable_count = 0;
-  for (Node* client : clients) {
-    CallStream& stream = workload.add_stream(client->open_session(*server), {272, 272, {.timeout = 5s}});
+  Star star(/*isolated_endpoints=*/true, seed);
+  start_saturating_clients(star);
+  for (Node* client : star.clients) {
+    CallStream& stream =
+        star.workload.add_stream(client->open_session(*star.server), {272, 272, {.timeout = 5s}});
     stream.result_observer = [&unavailable_count](TimePoint, const CallResult& result) {
       unavailable_count += result.status == Status::kUnavailable ? 1 : 0;
     };
-    stream.start_open_loop(*client, 1, workload.random);
+    stream.start_open_loop(*client, 1, star.workload.random);
   }
-  ASSERT_GT(measure_goodput(3s, 4s), 40'000);
-  EXPECT_EQ(unavailable_count, 0);
+  EXPECT_GT(star.measure_goodput(3s, 4s), 40'000);
+  return unavailable_count;
+}
+
+TEST_F(SaturatedServerUnderLoss, HealthyServerIsNotDeclaredDown) {
+  EXPECT_EQ(count_unavailable_calls(get_test_seed()), 0);
+}
+
+// About a tenth of the seeds fail.
+TEST(KnownIssueSaturatedServer, HealthyServerIsDeclaredDownOnNoSeed) {
+  int unavailable_count = 0;
+  for (std::uint64_t seed = 5; seed < 45 && unavailable_count == 0; ++seed)
+    unavailable_count = count_unavailable_calls(seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unavailable_count, 0), "unavailable_count");
 }
 
 /// Returns the most request datagrams that one burst of 32 calls of 1,000 bytes has in flight at 1% loss.
