@@ -27,7 +27,7 @@ class ThreadedReplicaTest : public ::testing::Test {
 
   ReplicaOptions make_options(std::size_t index) const {
     return {.server = {.listen = addresses_[index].to_string(),
-                       .thread_count = 3,
+                       .thread_count = thread_count_,
                        .credentials = key_,
                        .service_name = "list"},
             .store = store_,
@@ -44,6 +44,11 @@ class ThreadedReplicaTest : public ::testing::Test {
       ASSERT_LT(std::chrono::steady_clock::now(), deadline) << replicas_[index]->replica.get_status().reason;
       std::this_thread::sleep_for(1ms);
     }
+  }
+  void restart_replica(std::size_t index) {
+    replicas_[index].reset();
+    start_replica(index);
+    wait_until_ready(index);
   }
   std::string get_construction_error(const ReplicaOptions& options) {
     try {
@@ -91,10 +96,11 @@ class ThreadedReplicaTest : public ::testing::Test {
   }
 
   std::string directory_ = std::filesystem::temp_directory_path() / "crpc-replica-XXXXXX";
-  const ClusterKey key_ = ClusterKey::generate();
+  ClusterKey key_ = ClusterKey::generate();
   std::shared_ptr<ConfigurationStore> store_;
   ShardAddresses addresses_;
   bool has_disks_ = false;
+  std::size_t thread_count_ = 3;
   std::array<std::unique_ptr<ListReplica>, kReplicaCount> replicas_;
 };
 
@@ -102,10 +108,8 @@ TEST_F(ThreadedReplicaTest, CallsRunOnceAcrossAStopOfEachReplica) {
   run_workload([this] {
     for (std::size_t index = 0; index < kReplicaCount; ++index) wait_until_ready(index);
     for (std::size_t index = 0; index < kReplicaCount; ++index) {
-      replicas_[index].reset();
-      start_replica(index);
+      restart_replica(index);
       std::size_t item_count = 0;
-      wait_until_ready(index);
       replicas_[index]->replica.run_on_log_thread(
           [&] { item_count = replicas_[index]->machine.items.size(); });
       EXPECT_GT(item_count, 0);
@@ -122,6 +126,25 @@ TEST_F(ThreadedReplicaTest, CallsRunOnceAcrossARollingRestart) {
       start_replica(index);
     }
   });
+}
+
+TEST_F(ThreadedReplicaTest, CallsRunOnceAcrossAStopOfEachReplicaWithASenderThread) {
+  thread_count_ = 10;
+  run_workload([this] {
+    EXPECT_EQ(replicas_[0]->replica.get_server().get_thread_count(), 8);
+    for (std::size_t index = 0; index < kReplicaCount; ++index) wait_until_ready(index);
+    for (std::size_t index = 0; index < kReplicaCount; ++index) restart_replica(index);
+  });
+}
+
+TEST_F(ThreadedReplicaTest, ASenderThreadUsesNewCredentials) {
+  thread_count_ = 10;
+  for (std::size_t index = 0; index < kReplicaCount; ++index) start_replica(index);
+  for (std::size_t index = 0; index < kReplicaCount; ++index) wait_until_ready(index);
+  key_ = ClusterKey::generate();
+  for (const auto& application : replicas_) application->replica.set_credentials(key_);
+  // A new process becomes a member only after the primary's entries have reached it.
+  restart_replica(2);
 }
 
 TEST_F(ThreadedReplicaTest, CallsRunOnceAcrossAColdStart) {

@@ -54,7 +54,13 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
       monitor_(assignment.address, *consensus_, checksums_, serving_, peers_, make_warning_callback()),
       shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,
                  endpoint_, mailbox_),
-      publisher_(assignment.address, shard_index_, *consensus_, serving_, statistics_) {}
+      publisher_(assignment.address, shard_index_, *consensus_, serving_, statistics_) {
+  if (const SenderThread* sender = host.find_sender_thread()) {
+    sender_peers_.emplace(sender->endpoint,
+                          make_shard_service_name(service_, shard_index_, assignment.record.shard_count),
+                          host.draw_integer(), make_warning_callback());
+  }
+}
 
 LogThread::~LogThread() = default;
 
@@ -281,11 +287,23 @@ void LogThread::handle_shard_map_request(ServerCall call) {
 }
 
 void LogThread::send_request(const Address& peer, Lane lane, const Buffer& request) {
-  peers_.send_request(peer, lane, kConsensusMethod, request, [this](const CallResult& result) {
-    if (has_failed()) return;
-    consensus_->handle_response(result.share_response());
-    request_turn();
+  if (lane != Lane::kEntries || !sender_peers_) {
+    return peers_.send_request(peer, lane, kConsensusMethod, request, [this](const CallResult& result) {
+      handle_consensus_response(result.share_response());
+    });
+  }
+  const auto forward_response = [this](const CallResult& result) {
+    mailbox_->post_task([this, response = result.share_response()] { handle_consensus_response(response); });
+  };
+  host_.find_sender_thread()->mailbox->post_task([this, peer, request, forward_response] {
+    sender_peers_->send_request(peer, Lane::kEntries, kConsensusMethod, request, forward_response);
   });
+}
+
+void LogThread::handle_consensus_response(const Buffer& response) {
+  if (has_failed()) return;
+  consensus_->handle_response(response);
+  request_turn();
 }
 
 void LogThread::send_response(RequestToken token, const Buffer& response) {

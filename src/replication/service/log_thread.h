@@ -68,6 +68,7 @@ class LogThread final : private ConsensusHost {
 
  private:
   void send_request(const Address& peer, Lane lane, const Buffer& request) override;
+  void handle_consensus_response(const Buffer& response);
   void send_response(RequestToken token, const Buffer& response) override;
   void read_record(StoreRequestId id) override;
   void swap_record(StoreRequestId id, const ShardRecord& expected, const ShardRecord& replacement) override;
@@ -108,6 +109,8 @@ class LogThread final : private ConsensusHost {
   ChecksumHistory checksums_;
   SnapshotContext snapshots_;
   PeerSessions peers_;
+  /// Carries Lane::kEntries if the host has a sender thread, and belongs to that thread.
+  std::optional<PeerSessions> sender_peers_;
   std::unordered_map<RequestToken, ServerCall> peer_calls_;
   RequestToken last_token_ = 0;
   std::unique_ptr<LogStorage> storage_;

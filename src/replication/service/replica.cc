@@ -314,6 +314,8 @@ void Replica::set_credentials(const Credentials& credentials) {
     state->host.get_log_endpoint().set_credentials(credentials);
     state->reserved_methods->set_credentials(credentials);
   });
+  if (const detail::SenderThread* sender = state_->host.find_sender_thread())
+    sender->mailbox->post_task([sender, credentials] { sender->endpoint.set_credentials(credentials); });
 }
 
 ReplicaStatus Replica::get_status() const { return state_->log_thread->get_status(); }

@@ -12,6 +12,12 @@ namespace crpc::replication::detail {
 namespace {
 
 constexpr Duration kStoreStartTimeout = std::chrono::seconds(10);
+/// With fewer threads, the endpoint threads are saturated before the log thread.
+constexpr std::size_t kMinThreadCountForSender = 10;
+
+bool has_sender_thread(const ReplicaOptions& options) {
+  return options.server.thread_count >= kMinThreadCountForSender;
+}
 
 bool is_replication_method(std::uint64_t method) {
   return method >= kGetShardMapMethod && method <= UINT16_MAX;
@@ -60,34 +66,31 @@ class ProcessHost final : public ReplicaHost {
   void open_endpoints(const ReplicaOptions& options, const ShardRecord& record) override {
     may_busy_poll_ = options.server.tuning.busy_poll;
     server_.emplace(make_server_options(options, record));
-    const ClientOptions log_options = make_log_thread_options(options);
-    log_thread_.emplace("Log", 1, log_options.cpus);
-    EndpointOptions endpoint_options =
-        crpc::detail::make_endpoint_options(log_options, server_->get_thread_count());
-    // All datagrams of a replica leave from the IP that it listens on. Only a listening endpoint can be
-    // bound.
-    if (Address address = server_->get_local_address(); !is_wildcard(address)) {
-      address.port = 0;
-      endpoint_options.listen = address.to_string();
-      endpoint_options.service_name = "replica-log-thread";
-    }
-    log_thread_->add_thread(
-        std::make_shared<crpc::detail::EndpointThread>(endpoint_options, crpc::detail::Environment(), 0));
-    log_endpoint_ = &log_thread_->get_threads().front()->get_endpoint();
+    ClientOptions log_options = make_log_thread_options(options);
+    const std::vector<int>& cpus = options.server.cpus;
+    if (has_sender_thread(options) && !cpus.empty())
+      log_options.cpus.push_back(cpus[server_->get_thread_count() % cpus.size()]);
+    threads_.emplace("Log", has_sender_thread(options) ? 2 : 1, log_options.cpus);
+    log_endpoint_ = &add_thread(log_options);
     mailbox_ = std::make_shared<LogMailbox>(*log_endpoint_);
+    if (!has_sender_thread(options)) return;
+    Endpoint& sender_endpoint = add_thread(log_options);
+    sender_.emplace(SenderThread{sender_endpoint, std::make_shared<LogMailbox>(sender_endpoint)});
   }
   Server& get_server() override { return *server_; }
   Endpoint& get_log_endpoint() override { return *log_endpoint_; }
   std::shared_ptr<LogMailbox> get_mailbox() override { return mailbox_; }
+  const SenderThread* find_sender_thread() const override { return sender_ ? &*sender_ : nullptr; }
   std::unique_ptr<LogStorage> open_storage(const std::string& directory,
                                            std::function<void()> wake) override {
     return open_log_storage(directory, std::move(wake));
   }
 
-  void start_log_thread() override { log_thread_->start(); }
+  void start_log_thread() override { threads_->start(); }
   void stop_log_thread() override {
     if (mailbox_) mailbox_->close();
-    if (log_thread_) log_thread_->stop();
+    if (sender_) sender_->mailbox->close();
+    if (threads_) threads_->stop();
   }
   void set_busy_poll(bool is_enabled) override {
     if (!may_busy_poll_) return;
@@ -95,10 +98,14 @@ class ProcessHost final : public ReplicaHost {
       crpc::detail::EventLoop::get_loop(endpoint).set_busy_poll(is_enabled);
     };
     apply_setting(*log_endpoint_);
+    if (sender_) sender_->mailbox->post_task([this, apply_setting] { apply_setting(sender_->endpoint); });
     for (std::size_t index = 0; index < server_->get_thread_count(); ++index)
       server_->post_task(index, apply_setting);
   }
-  bool is_log_thread_current() const override { return log_thread_->get_threads().front()->is_current(); }
+  bool is_log_thread_current() const override {
+    return std::ranges::any_of(threads_->get_threads(),
+                               [](const auto& thread) { return thread->is_current(); });
+  }
   bool has_threads() const override { return true; }
 
   std::uint64_t draw_integer() override {
@@ -109,15 +116,32 @@ class ProcessHost final : public ReplicaHost {
   void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
 
  private:
+  Endpoint& add_thread(const ClientOptions& options) {
+    EndpointOptions endpoint_options = crpc::detail::make_endpoint_options(
+        options, server_->get_thread_count() + threads_->get_threads().size());
+    // All datagrams of a replica leave from the IP that it listens on. Only a listening endpoint can be
+    // bound.
+    if (Address address = server_->get_local_address(); !is_wildcard(address)) {
+      address.port = 0;
+      endpoint_options.listen = address.to_string();
+      endpoint_options.service_name = "replica-log-thread";
+    }
+    threads_->add_thread(
+        std::make_shared<crpc::detail::EndpointThread>(endpoint_options, crpc::detail::Environment(), 0));
+    return threads_->get_threads().back()->get_endpoint();
+  }
+
   std::optional<Address> listen_address_;
   bool may_busy_poll_ = false;
   std::optional<Server> server_;
-  std::optional<crpc::detail::ThreadGroup> log_thread_;
+  /// The log thread, and the sender thread if there is one.
+  std::optional<crpc::detail::ThreadGroup> threads_;
   Endpoint* log_endpoint_ = nullptr;
   std::shared_ptr<LogMailbox> mailbox_;
+  std::optional<SenderThread> sender_;
 };
 
-std::size_t count_endpoint_threads(const ReplicaOptions& options) {
+std::size_t get_log_thread_index(const ReplicaOptions& options) {
   return std::max<std::size_t>(options.server.thread_count, 2) - 1;
 }
 
@@ -127,7 +151,7 @@ std::unique_ptr<ReplicaHost> create_process_host() { return std::make_unique<Pro
 
 ServerOptions make_server_options(const ReplicaOptions& options, const ShardRecord& record) {
   ServerOptions server = options.server;
-  server.thread_count = count_endpoint_threads(options);
+  server.thread_count = get_log_thread_index(options) - (has_sender_thread(options) ? 1 : 0);
   server.tuning.busy_poll = false;  // Until it is the primary.
   server.service_name = make_shard_service_name(std::string(options.server.service_name), record.shard_index,
                                                 record.shard_count);
@@ -147,7 +171,7 @@ ClientOptions make_log_thread_options(const ReplicaOptions& options) {
                        .tuning = server.tuning,
                        .faults = server.faults,
                        .log = server.log};
-  if (!server.cpus.empty()) client.cpus = {server.cpus[count_endpoint_threads(options) % server.cpus.size()]};
+  if (!server.cpus.empty()) client.cpus = {server.cpus[get_log_thread_index(options) % server.cpus.size()]};
   client.tuning.busy_poll = false;
   // The pipeline forms the batches.
   client.tuning.max_batch_delay = Duration::zero();

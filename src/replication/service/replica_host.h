@@ -9,6 +9,13 @@
 
 namespace crpc::replication::detail {
 
+/// A thread that sends the log's entries to the backups, so that the log thread only orders and applies them.
+struct SenderThread {
+  /// Only for the tasks of `mailbox`.
+  Endpoint& endpoint;
+  std::shared_ptr<LogMailbox> mailbox;
+};
+
 /// What a Replica takes from its process: threads, sockets, the disk, entropy and the wall clock.
 /// crpc::replication::testing has the simulated one.
 class ReplicaHost {
@@ -24,6 +31,8 @@ class ReplicaHost {
   virtual Server& get_server() = 0;
   virtual Endpoint& get_log_endpoint() = 0;
   virtual std::shared_ptr<LogMailbox> get_mailbox() = 0;
+  /// Returns null if the log thread sends the entries itself. It starts and stops with that thread.
+  virtual const SenderThread* find_sender_thread() const { return nullptr; }
   /// `wake` is as LogStorage describes. Throws Error.
   virtual std::unique_ptr<LogStorage> open_storage(const std::string& directory,
                                                    std::function<void()> wake) = 0;
@@ -33,6 +42,7 @@ class ReplicaHost {
   virtual void stop_log_thread() = 0;
   /// On the log thread: makes all threads poll busily or not, if the options allow that.
   virtual void set_busy_poll(bool /*is_enabled*/) {}
+  /// True on the sender thread too.
   virtual bool is_log_thread_current() const = 0;
   /// False if all threads are simulated.
   virtual bool has_threads() const = 0;
