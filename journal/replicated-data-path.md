@@ -33,8 +33,54 @@ The last row has no clear gain in rate. Its reason is the backups: with a commit
 backup spun on 1.8 cores. A lone call still leaves at once. On a busy Intel host it took 23 us against 6.8 us unreplicated, in one run.
 
 **The target is not shown.** At 3.7M calls/s the log thread was full. Prefetching had 23% of it, Apply with its completion records 14%, passing batches 14%, and the cipher, copies and waking the backups
-21%. In one run, backups that polled busily sustained 4M calls/s instead of 3.3M, on two cores each. Sending from another thread is untried. The next two changes came after these runs, and were
-measured only in virtual time.
+21%. In one run, backups that polled busily sustained 4M calls/s instead of 3.3M, on two cores each. The changes under Overload and
+Long operations came after these runs, and were measured only in virtual time.
+
+## Costs per batch and per entry, and the clients' windows
+
+**The target is still missed.** On the hosts below a shard holds 3M calls/s, and 4M in some runs. Its p99 is 2 to 11 ms at 2 to 3M, and no run held 5M.
+
+All real figures are single runs of 2 to 4 s of the load of `replicated/full`, on 32 vCPUs of an AMD EPYC without VAES, with variants switched in one binary. vCPUs waited for the host for 4 to 17 s per 12 s,
+and the unreplicated server had a p99.9 of 218 and 398 ms at 5M, from its first 0.6 s. They show directions, not factors. An earlier series with 25 to 129 s of waiting collapsed in nearly every run; it gave only the generator's profile and the 1.72 ms below.
+
+**The budget.** At 3M calls/s the log thread was nearly full, so a call cost about 300 ns of the 200 that it may. Gathering, prefetching and Apply had about 115 ns. Most of the rest was sending: waking the backups 11%
+of the thread, the cipher 9%, and the other kernel and call code. The account table already had huge pages.
+
+| Change | Offered | Without it | With it |
+|---|---|---|---|
+| A socket extends its last batch until the log thread sees it, and the interval between entries includes the time to apply one | 2M, p99 | 7.2 ms | 4.6 ms; 1.72 on another host |
+| | 3M, p99 | 159 ms, 180 ms, overloaded | 9.2, 98, 5.1 ms |
+| | 4M, calls/s | 3.53M | 4.01M |
+| Then: packets that wait for a commit do not count against a client's window | 3M | 2.56M, overloaded | 3.00M, p99 7.9 ms |
+| | 4M | 3.33M, overloaded | 4.05M at p99 86 ms; 3.56M, overloaded |
+| Then: a second thread sends the entries, in place of an endpoint thread | 2M and 3M, p99 | 8.9 and 7.9 ms | 6.1 and 11 ms |
+| | 4M | 4.05M at p99 86 ms; 3.56M | 4.00M at p99 37 ms; 2.72M |
+| | 5M, calls/s | 2.41M, 3.09M | 3.63M, 3.59M |
+
+The two parts of the first change were not measured apart on a usable host. Its functions `finish_group`, `take_batches` and `gather_batches` fell from 13% of the thread to 4%. One CRC per batch instead of per run
+was in both variants, and is not measured. The sender thread won four pairs of six, so its gain is the least certain, and its threshold of 10 threads is an estimate. A base interval of 200 us instead of 100 was no better: 3.84M of 4M,
+and 3.71M of 5M against 3.94M. A backup used 0.8 to 1.05 cores.
+
+**The p99 of 33 and 89 ms at 2M.** The guesses were page faults, takeovers and congestion control between the replicas. The epoch never changed, and few commits took over 5 ms. Listing the generator's connections
+showed a cause that fits: they were cwnd-limited, with windows of 700 to 2,000 bytes and round trips of 0.6 to 1.8 ms, nearly all of it in the server. Without a commit, one datagram per round trip is far above a connection's rate, so the law never acts on it.
+With one, the flow fills its window, and takes the hosts' jitter for its own queue. In virtual time, with 1% loss, a commit of 1 ms, and 5,000 calls/s per connection:
+
+| Connections, stalls of the link | p99 before, ms | Held bytes excluded |
+|---|---|---|
+| 200, none | 2.2 | 2.2 |
+| 200, 100 us every 600 us | 12 | 2.5 |
+| 600, 30 us every 230 us | 8.2 | 2.4 |
+| 600, 100 us every 600 us | 48 | 5.7 |
+
+Closed loops of 3, 30 and 300 senders into 250 Mbit/s and 1 Gbit/s kept their goodput within 3 points, with at most 0.5% of queue drops. Two narrower rules failed in the last row: no exclusion below one datagram per round trip gave 43 ms,
+and none above 4% loss 16 ms.
+
+**What remains.** Above about 3M calls/s a stall or the start of the load leaves a backlog in the generator, from which it does not recover. In such a run its threads were full and the primary's endpoint threads half idle.
+Queueing and expiring calls had about 40% of a generator thread, and the kernel 14%. The client's queued path is therefore the next bottleneck, and the first windows of 600 connections, one datagram each, are a trigger.
+Shorter operation headers, and completion records that refer to the entry instead of copying it, are untried.
+
+**Copies.** The source filled 24 chunks, with page faults, before its log thread sent the first. With a window of 4 chunks and a queue of 2, the first arrives after 41 to 46 ms instead of 77 to 81 with a window of 16. At 2M calls/s, a replica with 80 MB is a member after
+373 and 407 ms instead of 536 and 639. That is about 200 MB/s, so the target of 500 is missed: the chunks themselves moved at about 290 MB/s, for a reason that was not profiled. On a busy Intel host at 0.6M calls/s it took 122 to 240 ms instead of 171 to 195.
 
 ## Overload
 
