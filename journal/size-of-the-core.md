@@ -11,6 +11,8 @@ The aim was about 14,000 lines, 200 constants and 15 timers, by deleting rules. 
 | Stored times of any kind | 145 | 146 | 158 | |
 | Rows of known issues | 60 | 42 | 9 | 15 |
 
+At c80ce51, with tracing and the later fixes, the core has 20,833 lines, 347 constants and 25 timers, and the README 21 rows.
+
 ## Method
 
 Each figure is the number of lines that one command prints. Lines include comments and blank lines. A timer is a member that `TimePoint::max()` disarms.
