@@ -50,7 +50,10 @@ On a quiet host, 5M calls/s had no failure and a p99 of 3.3 ms, against 1.57 ms 
 On a host whose vCPUs waited for 110 to 470 s in each run of about 35 s, the same commit kept 0.05M to 2.2M of 3M calls/s, while the unreplicated server kept 2.9M or more. So a shard degrades far more than one server
 when its threads are descheduled. Those runs were meant to judge the sender thread, and could not: it won 8 of 12 pairs, but mostly in the runs with less waiting.
 
-## A rule that became redundant
+## A rule that only seemed redundant
 
 A flow whose admission was paused counted as idle, so that a shard's backlog left promptly after an outage. Its seeded bug was no longer caught. Without the rule, the 45 rounds of
-`BacklogLeavesPromptlyAfterTheShardHasRefusedForLong` took 38 to 82 ms, and with it 40 to 76 ms. The rule and its seeded bug are deleted; the test stays.
+`BacklogLeavesPromptlyAfterTheShardHasRefusedForLong` took 38 to 82 ms, and with it 40 to 76 ms. The rule was deleted on that evidence, which was a mistake.
+
+Of 15,000 seeds of `crpc-simulate --replication` from 9100000, 9 then failed a call after the recovery, the first being 9100863. With the rule none does, so it is back.
+No quick test covers it, and its seeded bug stays deleted until one does. With the rule, seed 9100101 ends with a replica that has 4,440 of the shard's 4,949 commands; that is not traced.

@@ -297,7 +297,9 @@ void SendScheduler::detect_idle_flows() {
   if (exchange_.get_call_count() == 0) burst_.copy_time = TimePoint::max();
   context_.bursts.record_call_count(context_.statistics.slots_in_use);
   const std::size_t transfer_count = exchange_.get_transfers().count_calls();
-  if (exchange_.get_call_count() == transfer_count && (transfer_count > 0 || peer_.queued_count == 0))
+  // While admission is paused, the queued calls do not wait for this flow.
+  if (exchange_.get_call_count() == transfer_count &&
+      (transfer_count > 0 || peer_.queued_count == 0 || !exchange_.has_room()))
     flows_[TrafficClass::kSmall].record_idle_state();
   if (flows_.has_bulk_flow() && transfer_count + peer_.queued_count == 0)
     flows_[TrafficClass::kBulk].record_idle_state();
