@@ -132,6 +132,8 @@ CLI::App* add_load_command(CLI::App& parent, LoadCommand& command) {
                "Give bulk calls sessions of their own");
   app.add_flag("--share-sockets", command.shares_sockets,
                "Give each thread one socket, on which each of its --endpoints has connections of its own");
+  app.add_flag("--retry", command.uses_retrying_sessions, "Make every call through a retrying session")
+      ->excludes(cluster);
   app.add_option("--history", command.history_path, "Write a CSV row per small-call completion")
       ->type_name("FILE");
   app.add_flag(

@@ -87,6 +87,7 @@ class Benchmark:
                     (Row(f"{label} @{build.name}", compared_label=label), replace(configuration, build=build))
                     for build in self.other_builds
                     if not configuration.is_replicated or build.has_load_flag("--cluster")
+                    if not configuration.load_flags.get("retry") or build.has_load_flag("--retry")
                 ]
             for row, variant in variants:
                 rows[row.label] = row

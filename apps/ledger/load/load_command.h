@@ -23,6 +23,7 @@ struct LoadCommand : LoadOptions {
   double churn_rate = 0;
   bool use_separate_bulk_sessions = false;
   bool shares_sockets = false;
+  bool uses_retrying_sessions = false;
   std::string history_path;
   std::string resolutions_path;
   bool write_history_details = false;

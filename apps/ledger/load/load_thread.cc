@@ -1,6 +1,7 @@
 #include "load/load_thread.h"
 
 #include "common/bulk_calls.h"
+#include "crpc/retry.h"
 #include "workload/process.h"
 
 namespace ledger {
@@ -95,6 +96,7 @@ void LoadThread::reopen_session(SessionEntry& entry) {
   options.service_name = make_service_name(command_.service_names[entry.server_index]);
   options.connection_index = entry.endpoint_index;
   entry.session = get_endpoint(entry).open_session(context_.servers[entry.server_index], options);
+  if (command_.uses_retrying_sessions) entry.session = crpc::make_retrying_session(entry.session);
 }
 
 LoadThread::SessionEntry& LoadThread::draw_session(std::vector<SessionEntry>& entries,

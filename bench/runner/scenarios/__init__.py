@@ -6,6 +6,7 @@ from ..benchmark import Benchmark
 from ..report import Table
 from . import (
     bulk,
+    client,
     coexistence,
     dead_backend,
     dense,
@@ -37,6 +38,7 @@ SCENARIOS: dict[str, Mapping[str, Callable[[Benchmark], Table]]] = {
     for module in (
         fleet,
         server,
+        client,
         gateway,
         idiomatic,
         one_client,
