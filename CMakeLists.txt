@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.24)
-project(crpc VERSION 0.1.0 DESCRIPTION "At-most-once RPC over UDP for datacenters" LANGUAGES CXX)
+project(crpc VERSION 0.2.0 DESCRIPTION "At-most-once RPC over UDP for datacenters" LANGUAGES CXX)
 
 option(CRPC_BUILD_PROGRAMS "Build crpc-ledger, the crpc tool, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
 option(CRPC_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})

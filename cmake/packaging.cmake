@@ -19,7 +19,7 @@ endforeach()
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/crpc)
 configure_package_config_file(cmake/crpcConfig.cmake.in package/crpcConfig.cmake
                               INSTALL_DESTINATION ${package_directory})
-write_basic_package_version_file(package/crpcConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(package/crpcConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT crpcTargets NAMESPACE crpc:: DESTINATION ${package_directory})
 install(DIRECTORY ${PROJECT_BINARY_DIR}/package/ cmake/modules DESTINATION ${package_directory})
 

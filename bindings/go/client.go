@@ -18,6 +18,11 @@ import (
 // ErrClientClosed is the error of a Client's methods after Close.
 var ErrClientClosed = errors.New("crpc: the client is closed")
 
+// GetVersion returns the version of the crpc library that the program has loaded, such as "1.2.3".
+func GetVersion() string {
+	return C.GoString(C.crpc_get_version())
+}
+
 // Credentials hold the keys of a client. Create them with LoadKeyFile, ParseKeys or MakeInsecure.
 type Credentials struct {
 	handle *ownedHandle[C.crpc_credentials]

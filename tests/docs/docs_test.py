@@ -72,6 +72,12 @@ class DocsTest(unittest.TestCase):
             pages += (ROOT / directory).rglob("*.md")
         self.assertEqual([link for page in pages for link in list_broken_links(page)], [])
 
+    def test_pages_name_the_current_version(self) -> None:
+        version = re.findall(r"project\(crpc VERSION (\S+)", read_file("CMakeLists.txt"))[0]
+        self.assertEqual(re.findall(r"^## (\d.*)", read_file("CHANGELOG.md"), re.MULTILINE)[0], version)
+        self.assertIn(f"crpc@v{version} ", read_file("docs/go.md"))
+        self.assertIn(f"find_package(crpc {version.rpartition('.')[0]} ", read_file("docs/installation.md"))
+
     def test_configuration_lists_exactly_the_options(self) -> None:
         for struct, header in OPTION_HEADERS.items():
             with self.subTest(struct):

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"runtime"
 	"runtime/pprof"
 	"strconv"
@@ -138,6 +139,13 @@ func TestMetadataReachesTheHandler(t *testing.T) {
 	expectEqual(t, callForText(t, session, listMetadata, crpc.WithMetadata("trace", []byte("7")), crpc.WithPriority(crpc.PriorityHigh)), "trace=7;")
 	_, err := session.Call(context.Background(), echo, nil, crpc.WithMetadata("", nil))
 	expectCallError(t, err, crpc.StatusInvalidMessage, crpc.NotExecuted)
+}
+
+func TestVersionIsThatOfTheInstalledPackage(t *testing.T) {
+	expected, err := exec.Command("pkg-config", "--modversion", "crpc-c").Output()
+	if err != nil || crpc.GetVersion()+"\n" != string(expected) {
+		t.Fatalf("GetVersion returned %q, but pkg-config %q with error %v", crpc.GetVersion(), expected, err)
+	}
 }
 
 func TestInterceptorWrapsEachCallOnce(t *testing.T) {
