@@ -16,6 +16,7 @@ using crpc::c::copy_options;
 using crpc::c::create_handle;
 using crpc::c::make_view;
 using crpc::c::require_argument;
+using crpc::c::wrap_callback;
 
 namespace {
 
@@ -41,13 +42,6 @@ class CallIdOutput {
   std::mutex mutex_;
   crpc_call_id* call_id_;
 };
-
-auto wrap_callback(crpc_result_callback callback, void* user_data) {
-  return [callback, user_data](const crpc::CallResult& result) {
-    const crpc_result borrowed_result{crpc::CallResult(result.get_completion())};
-    callback(&borrowed_result, user_data);
-  };
-}
 
 crpc::MethodId get_method_id(std::uint16_t method) { return method; }
 

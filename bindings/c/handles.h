@@ -56,6 +56,10 @@ struct crpc_call_options {
   bool has_wall_clock_deadline = false;  ///< The setter cannot fail, so the call does.
 };
 
+struct crpc_client_call {
+  crpc::ClientCall& value;
+};
+
 struct crpc_result {
   crpc::CallResult value;
   /// Formatted on first use, because most results are never asked for them.
@@ -74,6 +78,13 @@ crpc_error* make_error(const char* message) noexcept;
 /// These two throw Error. `name` is that of the argument `data`, and `options` may be null.
 ByteView make_view(const void* data, std::size_t size, const char* name);
 CallOptions copy_options(const crpc_call_options* options);
+
+inline auto wrap_callback(crpc_result_callback callback, void* user_data) {
+  return [callback, user_data](const crpc::CallResult& result) {
+    const crpc_result borrowed_result{crpc::CallResult(result.get_completion())};
+    callback(&borrowed_result, user_data);
+  };
+}
 
 /// Defers pthread_cancel for its lifetime. A cancellation unwinds the stack, which the library's threads,
 /// waits and destructors do not allow.

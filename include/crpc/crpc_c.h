@@ -38,6 +38,7 @@ typedef struct crpc_session crpc_session;
 typedef struct crpc_sharded_session crpc_sharded_session;
 typedef struct crpc_retry_options crpc_retry_options;
 typedef struct crpc_call_options crpc_call_options;
+typedef struct crpc_client_call crpc_client_call;
 typedef struct crpc_result crpc_result;
 typedef struct crpc_completion_queue crpc_completion_queue;
 
@@ -105,8 +106,12 @@ typedef uint64_t crpc_call_id;
  * `message` are valid until the callback returns. */
 typedef void (*crpc_result_callback)(const crpc_result* result, void* user_data);
 typedef void (*crpc_log_callback)(crpc_log_level level, const char* message, void* user_data);
+/* Runs once for each call, however often that is retried, on the thread that submits it. `call` is valid
+ * until it returns. It returns NULL, or an error that it got from the library. The submitting function then
+ * fails with that message, and submits nothing. */
+typedef crpc_error* (*crpc_interceptor)(crpc_client_call* call, void* user_data);
 
-/* These return static strings, such as "0.1.0", "server_restarted" and "not_executed". */
+/* These return static strings, such as "1.2.3", "server_restarted" and "not_executed". */
 const char* crpc_get_version(void);
 const char* crpc_status_get_name(crpc_status status);
 const char* crpc_execution_get_name(crpc_execution execution);
@@ -139,6 +144,9 @@ void crpc_client_options_set_failure_timeout_ns(crpc_client_options* options, in
 /* Without a callback, warnings and errors go to standard error. */
 void crpc_client_options_set_log_callback(crpc_client_options* options, crpc_log_callback callback,
                                           void* user_data);
+/* `interceptor` may run on several threads at once. NULL removes it. */
+CRPC_NODISCARD crpc_error* crpc_client_options_set_interceptor(crpc_client_options* options,
+                                                               crpc_interceptor interceptor, void* user_data);
 /* For tests: injects faults, such as "loss=0.01", into received datagrams. */
 CRPC_NODISCARD crpc_error* crpc_client_options_set_faults(crpc_client_options* options, const char* faults);
 void crpc_client_options_destroy(crpc_client_options* options);
@@ -304,6 +312,20 @@ CRPC_NODISCARD crpc_error* crpc_session_call_by_name(crpc_session* session, cons
 
 /* Completes the call with CRPC_STATUS_CANCELLED, unless it completes otherwise first. */
 CRPC_NODISCARD crpc_error* crpc_session_cancel(crpc_session* session, crpc_call_id call_id);
+
+/* The call that an interceptor gets */
+
+/* Returns a method's number, or the result of crpc_derive_method_id. */
+uint64_t crpc_client_call_get_method(const crpc_client_call* call);
+/* As crpc_call_options_set_metadata and crpc_call_options_set_record_timing, for this call only. */
+CRPC_NODISCARD crpc_error* crpc_client_call_set_metadata(crpc_client_call* call, const char* key,
+                                                         const void* value, size_t value_size);
+void crpc_client_call_enable_timing(crpc_client_call* call);
+/* `observer` gets the call's result once, before the caller does, but no resolution. It does not run if the
+ * submitting function returns an error. */
+CRPC_NODISCARD crpc_error* crpc_client_call_add_completion_observer(crpc_client_call* call,
+                                                                    crpc_result_callback observer,
+                                                                    void* user_data);
 
 /* Results. A returned pointer is valid as long as `result`. */
 

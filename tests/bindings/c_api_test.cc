@@ -143,6 +143,29 @@ TEST_F(CApiTest, BlockingAndCallbackCallsReturnTheResponse) {
   }
 }
 
+TEST_F(CApiTest, InterceptorAddsMetadataAndObservesEachCallOnce) {
+  const crpc_interceptor trace_call = [](crpc_client_call* call, void* observer_log) {
+    const std::string trace(crpc_client_call_get_method(call) == kEcho ? 2000 : 1, '7');
+    crpc_client_call_enable_timing(call);
+    if (crpc_error* error = crpc_client_call_set_metadata(call, "trace", trace.data(), trace.size()))
+      return error;
+    return crpc_client_call_add_completion_observer(call, ResultLog::record_result, observer_log);
+  };
+  const auto client_options = create_owned(crpc_client_options_destroy, crpc_client_options_create);
+  crpc_client_options_set_failure_timeout_ns(client_options.get(), kLongTimeout.count());
+  ASSERT_EQ(take_message(crpc_client_options_set_interceptor(client_options.get(), trace_call, &log)), "");
+  client = create_owned(crpc_client_destroy, crpc_client_create, credentials.get(), client_options.get());
+  session = create_owned(crpc_session_destroy, crpc_make_retrying_session, open_session().get(), nullptr);
+
+  const Owned<crpc_result> result = call_blocking(kListMetadata);
+  EXPECT_EQ(get_response(result.get()), "trace=7;");
+  EXPECT_GT(crpc_result_get_stage_ns(result.get(), CRPC_STAGE_QUEUED), 0);
+  EXPECT_EQ(get_response(call_blocking(kRefuseTwice).get()), "3");
+  EXPECT_THAT([&] { call_blocking(kEcho); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("metadata")));
+  EXPECT_THAT(log.wait_for_results(2), ElementsAre("ok/executed/trace=7;", "ok/executed/3"));
+}
+
 TEST_F(CApiTest, SessionFollowsItsNameAndChecksTheService) {
   crpc::Server standby(
       {.listen = "127.0.0.1:0", .credentials = crpc::ClusterKey::parse_hex(kKey), .service_name = "b"});

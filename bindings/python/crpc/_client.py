@@ -76,6 +76,8 @@ class Client(ProcessLocal):
 
     `interceptor(method, metadata)` runs once before each call, in the caller's thread or task. It may change
     `metadata`, which is a copy of the call's. Its exception reaches the caller, and nothing is submitted.
+    It may return an observer, which runs once: with the undecoded CallResult when the caller gets that, or
+    with None if the call is cancelled, dropped or not submitted before it has a result.
     """
 
     def __init__(self, credentials: Credentials, *, thread_count: int | None = None,

@@ -1,12 +1,57 @@
 """The interceptor of a client's calls."""
 
+import logging
+import os
 from collections.abc import Callable
+from inspect import iscoroutinefunction
 from typing import Any, cast
 
 from . import _native
 from ._call import BytesLike, Metadata
+from ._result import CallResult
 
-Interceptor = Callable[[int | str, dict[str, str | bytes]], None]
+Observer = Callable[[CallResult[bytes] | None], object]
+Interceptor = Callable[[int | str, dict[str, str | bytes]], Observer | None]
+
+
+class _ObservedResult:
+    """Has the methods of _native.PendingResult. The client's own threads cannot run the observer, because
+    they never take the GIL, so the first thread that reads, cancels or drops the result does."""
+
+    def __init__(self, observer: Observer) -> None:
+        # list.pop is atomic, so only one thread gets the observer.
+        self._observers = [observer]
+        self._process_id = os.getpid()
+        self.pending: _native.PendingResult | None = None
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.pending, name)
+
+    def __del__(self) -> None:
+        if self._observers and os.getpid() == self._process_id:
+            self.notify_observer()
+
+    def wait_for_fields(self) -> tuple[Any, ...]:
+        assert self.pending is not None
+        fields = self.pending.wait_for_fields()
+        self.notify_observer()
+        return fields
+
+    def cancel_call(self) -> None:
+        assert self.pending is not None
+        self.pending.cancel_call()
+        self.notify_observer()
+
+    def notify_observer(self) -> None:
+        try:
+            observer = self._observers.pop()
+        except IndexError:
+            return
+        pending = self.pending
+        try:
+            observer(CallResult(pending, bytes) if pending and pending.wait_until_ready(0) else None)
+        except Exception:
+            logging.getLogger("crpc").exception("the observer of a call raised an exception")
 
 
 class _InterceptingSession:
@@ -20,8 +65,19 @@ class _InterceptingSession:
     def start_call(self, method: int | str, request: BytesLike, timeout: float | None, deadline: float | None,
                    priority: int, metadata: Metadata | None, *flags: bool) -> _native.PendingResult:
         entries = {} if metadata is None else {**metadata}
-        self._interceptor(method, entries)
-        return self._session.start_call(method, request, timeout, deadline, priority, entries, *flags)
+        observer = self._interceptor(method, entries)
+        if observer is None:
+            return self._session.start_call(method, request, timeout, deadline, priority, entries, *flags)
+        if not callable(observer) or iscoroutinefunction(observer):
+            raise TypeError(f"interceptor returned {observer!r}, not None or a function that is not `async`")
+        result = _ObservedResult(observer)
+        try:
+            result.pending = self._session.start_call(method, request, timeout, deadline, priority, entries,
+                                                      *flags)
+        except BaseException:
+            result.notify_observer()
+            raise
+        return cast(_native.PendingResult, result)
 
     def add_retries(self, *options: Any) -> _native.Session:
         return add_interceptor(self._session.add_retries(*options), self._interceptor)

@@ -127,6 +127,42 @@ def test_interceptor_adds_metadata_once_per_call(server: Server) -> None:
             session.start_call(ECHO, b"")
 
 
+def test_observer_runs_once_for_each_call(server: Server, caplog: pytest.LogCaptureFixture) -> None:
+    statuses: list[Status | None] = []
+
+    def record_status(result: crpc.CallResult[bytes] | None) -> None:
+        statuses.append(None if result is None else result.status)
+        raise LookupError("no exporter")
+
+    with crpc.Client(server.credentials, failure_timeout=60, interceptor=lambda *_: record_status) as client:
+        session = crpc.make_retrying_session(client.open_session(server.address, service_name=crpc.UNNAMED))
+        assert session.call_blocking(REFUSE_TWICE, b"", timeout=LONG_TIMEOUT).response == b"3"
+        assert asyncio.run(session.call(FAIL, b"", timeout=LONG_TIMEOUT)).status == Status.HANDLER_ERROR
+        call = session.start_call(ECHO, b"a", timeout=LONG_TIMEOUT)
+        assert [call.wait_for_result_blocking().response for _ in range(2)] == [b"a", b"a"]
+        assert statuses == [Status.OK, Status.HANDLER_ERROR, Status.OK]
+        assert caplog.text.count("LookupError: no exporter") == 3
+
+        statuses.clear()
+        session.start_call(HOLD, b"", timeout=LONG_TIMEOUT)
+        with pytest.raises(crpc.Error):
+            session.start_call(ECHO, b"", metadata={"key": bytes(2000)})
+        assert statuses == [None, None]
+
+        statuses.clear()
+        with pytest.raises(asyncio.TimeoutError):
+            asyncio.run(asyncio.wait_for(session.call(HOLD, b"", timeout=LONG_TIMEOUT), 0.05))
+        assert statuses in ([None], [Status.CANCELLED])
+
+
+def test_interceptor_that_returns_no_function_submits_nothing(server: Server) -> None:
+    interceptor: Any = lambda method, metadata: metadata.setdefault("trace", "7")  # noqa: E731
+    with crpc.Client(server.credentials, interceptor=interceptor) as client:
+        with pytest.raises(TypeError, match="interceptor returned '7'"):
+            client.open_session(server.address, service_name=crpc.UNNAMED).start_call(ECHO, b"")
+        assert client.get_statistics()["calls_submitted"] == 0
+
+
 def test_slow_calls_are_listed(client: crpc.Client, session: crpc.Session) -> None:
     assert session.call_blocking(HOLD, b"", timeout=0.2).status == Status.TIMEOUT
     assert " timeout " in client.format_slow_calls()
