@@ -279,6 +279,24 @@ TEST_F(ProgressTest, BacklogOfAnOutageLeavesItsQueueInShortPolls) {
   EXPECT_LE(max_dequeued_count, 64U);
 }
 
+TEST_F(ProgressTest, ClosedLoopWithinItsSlotsAndWindowStopsPassingTheQueue) {
+  constexpr std::uint32_t kCallCount = 256;
+  start_nodes({}, {}, {.slot_count = kCallCount});
+  const std::string request = make_payload(280);
+  std::uint64_t submitted_count = 0;
+  std::uint64_t queued_count = 0;
+  std::function<void()> submit_next_call = [&] {
+    const std::uint64_t previous_count = get_client_statistics().queued_calls;
+    session.call(kEcho, as_bytes(request), {}, [&](const CallResult& result) {
+      if (result.is_ok() && submitted_count < 40'000) submit_next_call();
+    });
+    if (++submitted_count > 20'000) queued_count += get_client_statistics().queued_calls - previous_count;
+  };
+  for (std::uint32_t count = 0; count < kCallCount; ++count) submit_next_call();
+  wait_until([&] { return get_client_statistics().calls_succeeded == 40'000; });
+  EXPECT_EQ(queued_count, 0U);
+}
+
 TEST_F(ProgressTest, PendingCallsShareOneInfrequentPoll) {
   start_nodes();
   for (int count = 0; count < 32; ++count) start_deferred_call("", {.timeout = 100s});

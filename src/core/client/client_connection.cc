@@ -270,10 +270,16 @@ bool ClientConnection::can_admit_queued_call(TimePoint now) const {
 }
 
 void ClientConnection::admit_queued_calls(TimePoint now) {
-  // Queued calls are cold, so moving more than a batch at once would delay the thread's other connections.
-  const std::size_t max_bytes = link_->exchange.get_requests().get_unsent_bytes() + kFullBatchBytes;
+  // Queued calls are cold, so a poll moves one batch of them. It first moves as many as have replaced
+  // completed calls since the previous poll, or the queue of a closed loop would never drain
+  // (journal/client-costs.md).
+  const RequestWriter& requests = link_->exchange.get_requests();
+  std::size_t max_bytes = SIZE_MAX;
   const auto has_room = [&] {
-    return can_admit_queued_call(now) && link_->exchange.get_requests().get_unsent_bytes() < max_bytes;
+    if (max_bytes == SIZE_MAX &&
+        (get_call_count() >= previous_call_count_ || peer_.queued_count <= previous_queued_count_))
+      max_bytes = requests.get_unsent_bytes() + kFullBatchBytes;
+    return can_admit_queued_call(now) && requests.get_unsent_bytes() < max_bytes;
   };
   for (std::uint32_t count = 1; has_room(); ++count) {
     const bool is_in_turn = peer_.large_ready_sessions.empty();
@@ -284,6 +290,8 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
     if (is_in_turn && (count % kCallsPerSessionTurn == 0 || !has_room())) session.ready_hook.unlink();
     CallQueues::update_readiness(session);
   }
+  previous_call_count_ = get_call_count();
+  previous_queued_count_ = peer_.queued_count;
 }
 
 TimePoint ClientConnection::get_keepalive_time(TimePoint now) const {

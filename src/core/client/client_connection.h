@@ -196,6 +196,9 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// The latest datagram showed it, and give_up_hung_calls has not run since.
   bool has_hung_call_ = false;
   std::optional<ConnectionLink> link_;
+  /// After the latest admit_queued_calls.
+  std::size_t previous_call_count_ = 0;
+  std::size_t previous_queued_count_ = 0;
   Liveness liveness_{context_};
   ConnectionRoute route_{context_, peer_};
   Handshake handshake_;

@@ -43,8 +43,10 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time, Dur
         std::max(kTick * std::int64_t{ack.ack_delay_ticks} - hold_duration, Duration::zero()),
         std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
   }
+  // Calls that fit the unused window leave at once, so no unsent call waits for more than a round trip.
+  const Pacer& pacer = get_small_pacer();
   exchange_.set_max_unsent_bytes(
-      std::clamp(get_small_pacer().limits.window_bytes, kFullBatchBytes, kMaxUnsentBytes));
+      std::clamp(pacer.limits.window_bytes + pacer.get_unused_window(), kFullBatchBytes, kMaxUnsentBytes));
 }
 
 // A late outcome belongs to no packet of the client, so only the server's packet numbers show its loss.
