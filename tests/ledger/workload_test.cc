@@ -44,6 +44,18 @@ TEST(Message, RejectsTheResponseOfAnotherCall) {
   EXPECT_FALSE(decode_response(request, encoder.encode_fields(Response{7, 3}, 63)));
 }
 
+TEST(Message, ReusedEncoderMatchesEncodeMessage) {
+  MessageEncoder encoder;
+  Random random(1);
+  for (std::uint64_t call_id = 1; call_id <= 20'000; ++call_id) {
+    std::vector<std::byte> expected(kHeaderBytes + random.draw_below(call_id));
+    encode_message(Request{.call_id = call_id}, expected);
+    const crpc::ByteView message = encoder.encode_fields(Request{.call_id = call_id}, expected.size());
+    ASSERT_EQ(crpc::as_text(message), crpc::as_text(expected));
+    ASSERT_TRUE(verify_message(message));
+  }
+}
+
 TEST(Bulk, RequestsSpanTheRangeAndResponsesAreBuiltInSlices) {
   const auto requests = build_bulk_requests({1000, 300'000}, {400'000, 400'000});
   std::set<std::size_t> sizes;

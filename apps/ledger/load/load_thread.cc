@@ -111,15 +111,20 @@ LoadThread::SessionEntry& LoadThread::draw_session(std::vector<SessionEntry>& en
   return candidates[random_.draw_below(candidates.size())];
 }
 
-LoadThread::SessionEntry& LoadThread::take_next_session() {
-  for (SessionEntry*& entry : next_sessions_) {
-    if (entry == nullptr) entry = &draw_session(sessions_, draw_endpoint_index());
+void LoadThread::draw_arrivals(std::span<Arrival> arrivals) {
+  for (Arrival& arrival : arrivals) {
+    arrival.entry = command_.hot_server_fraction > 0 ? &draw_session(sessions_, draw_endpoint_index())
+                                                     : &sessions_[random_.draw_below(sessions_.size())];
+    __builtin_prefetch(arrival.entry);
   }
-  __builtin_prefetch(&next_sessions_[1]->session.get_backend());
-  __builtin_prefetch(next_sessions_[2]);
-  SessionEntry& entry = *next_sessions_[0];
-  next_sessions_ = {next_sessions_[1], next_sessions_[2], nullptr};
-  return entry;
+  for (Arrival& arrival : arrivals) arrival.interval = random_.draw_exponential(1);
+  for (const Arrival& arrival : arrivals) __builtin_prefetch(&arrival.entry->session.get_backend());
+}
+
+[[gnu::noinline]] void LoadThread::generate_calls(std::span<GeneratedCall> calls) {
+  for (GeneratedCall& call : calls)
+    call =
+        generator_.generate_call(std::exchange(next_call_id_, next_call_id_ + command_.process.thread_count));
 }
 
 LoadThread::SessionEntry& LoadThread::draw_bulk_session(std::uint32_t endpoint_index) {
@@ -255,10 +260,11 @@ int LoadThread::issue_due_calls(crpc::TimePoint now) {
   };
 
   for (int count = 0; is_due(call_schedule_.get_next_time(), count); ++count) {
-    SessionEntry& entry = take_next_session();
-    issue_call(entry, call_schedule_.get_next_time());
-    poller_.notify_submission(entry.endpoint_index, now);
-    call_schedule_.advance_by(random_.draw_exponential(1));
+    const auto [entry, interval] = next_arrivals_.take_value([this](auto group) { draw_arrivals(group); });
+    const crpc::TimePoint arrival_time = call_schedule_.get_next_time();
+    call_schedule_.advance_by(interval);
+    issue_call(*entry, arrival_time);
+    poller_.notify_submission(entry->endpoint_index, now);
   }
   for (int count = 0; is_due(wave_time_, count); ++count) issue_wave_call(now);
   for (int count = 0; is_due(bulk_schedule_.get_next_time(), count); ++count) {
@@ -323,16 +329,15 @@ void LoadThread::finish_calls() {
 }
 
 void LoadThread::issue_call(SessionEntry& entry, crpc::TimePoint arrival_time) {
-  const std::uint64_t call_id = std::exchange(next_call_id_, next_call_id_ + command_.process.thread_count);
-  const GeneratedCall call = generator_.generate_call(call_id);
+  const GeneratedCall& call = next_calls_.take_value([this](auto group) { generate_calls(group); });
   const crpc::ByteView message = encoder_.encode_fields(call.request, call.request_bytes);
-  if (command_.resolve_unknown) {
-    call_options_.on_resolution = [this, call_id](const crpc::CallResult& result) {
+  if (command_.resolve_unknown) [[unlikely]] {
+    call_options_.on_resolution = [this, call_id = call.request.call_id](const crpc::CallResult& result) {
       resolve_call(call_id, result);
     };
   }
   IssueDelay issue_delay{};
-  if (history_.is_enabled()) {
+  if (history_.is_enabled()) [[unlikely]] {
     issue_delay = std::chrono::duration_cast<IssueDelay>(
         std::min<crpc::Duration>(read_clock() - arrival_time, IssueDelay::max()));
   }
@@ -348,30 +353,36 @@ void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& 
   ++completion_count_;
   if (deadlines_)
     deadlines_->remove_call((call.request.call_id - first_call_id_) / command_.process.thread_count);
-  // A refusal may complete outside a poll, where the poller's time is stale.
-  const crpc::TimePoint now =
-      history_.is_enabled() || !result.is_ok() ? read_clock() : poller_.get_completion_time();
-  const CallSample sample{entry.endpoint_index, entry.server_index, call.arrival_time, now};
   ++results_.executions[static_cast<std::size_t>(result.execution)];
-  std::string_view status = "ok";
-  if (!result.is_ok()) [[unlikely]] {
-    status = to_string(result.status);
-    if (results_.recorder.record_error(sample, status))
+  // A refusal may complete outside a poll, where the poller's time is stale.
+  const bool has_details = history_.is_enabled() || !result.is_ok();
+  const crpc::TimePoint now = has_details ? read_clock() : poller_.get_completion_time();
+  const bool is_wrong =
+      result.is_ok() &&
+      !results_.recorder.record_response({entry.endpoint_index, entry.server_index, call.arrival_time, now},
+                                         call.request, call.request_bytes, result.response());
+  if (has_details) [[unlikely]]
+    record_details(call, result, is_wrong ? "wrong_response" : to_string(result.status), now);
+
+  if (command_.depth == 0 || now >= end_time_) return;
+  if (result.is_ok()) return issue_call(entry, now);
+  delay_call(entry, now + kErrorBackoff, false);
+}
+
+[[gnu::noinline]] void LoadThread::record_details(const PendingCall& call, const crpc::CallResult& result,
+                                                  std::string_view status, crpc::TimePoint now) {
+  const SessionEntry& entry = *call.entry;
+  if (!result.is_ok()) {
+    if (results_.recorder.record_error({entry.endpoint_index, entry.server_index, call.arrival_time, now},
+                                       status))
       results_.error_examples.emplace(status, result.get_error_message());
     if (command_.resolve_unknown && result.execution == crpc::Execution::kUnknown) ++unresolved_count_;
-  } else if (!results_.recorder.record_response(sample, call.request, call.request_bytes,
-                                                result.response())) {
-    status = "wrong_response";
   }
   if (history_.is_enabled()) {
     history_.write_row({call.request, status, result.execution,
                         call.arrival_time + IssueDelay(call.issue_delay), now, entry.server_index,
                         result.response()});
   }
-
-  if (command_.depth == 0 || now >= end_time_) return;
-  if (result.is_ok()) return issue_call(entry, now);
-  delay_call(entry, now + kErrorBackoff, false);
 }
 
 void LoadThread::resolve_call(std::uint64_t call_id, const crpc::CallResult& result) {

@@ -10,6 +10,7 @@
 #include "load/history_writer.h"
 #include "load/load_command.h"
 #include "load/load_results.h"
+#include "load/lookahead.h"
 #include "workload/arrival_schedule.h"
 #include "workload/bulk.h"
 
@@ -67,6 +68,11 @@ class LoadThread {
     void operator()(const crpc::CallResult& result) const { entry->thread->complete_call(*this, result); }
   };
   static_assert(sizeof(PendingCall) <= crpc::CallCallback::kInlineBytes);
+  struct Arrival {
+    SessionEntry* entry;
+    /// To the next arrival, with a mean of 1.
+    double interval;
+  };
   /// A closed-loop call that is issued from the event loop: the first one, or the one after an error.
   struct DelayedCall {
     crpc::TimePoint due_time;
@@ -81,8 +87,9 @@ class LoadThread {
   crpc::replication::ShardedSession open_sharded_session(const SessionEntry& entry);
   void reopen_session(SessionEntry& entry);
   SessionEntry& draw_session(std::vector<SessionEntry>& entries, std::uint32_t endpoint_index);
-  /// Returns the session of an open-loop call. It was drawn two calls earlier, so that it is in the cache.
-  SessionEntry& take_next_session();
+  /// Also starts to load the sessions.
+  void draw_arrivals(std::span<Arrival> arrivals);
+  void generate_calls(std::span<GeneratedCall> calls);
   SessionEntry& draw_bulk_session(std::uint32_t endpoint_index);
   std::uint32_t draw_endpoint_index() { return random_.draw_below(endpoint_count_); }
 
@@ -101,6 +108,9 @@ class LoadThread {
 
   void issue_call(SessionEntry& entry, crpc::TimePoint arrival_time);
   void complete_call(const PendingCall& call, const crpc::CallResult& result);
+  /// The part of complete_call for an error, or with a history.
+  void record_details(const PendingCall& call, const crpc::CallResult& result, std::string_view status,
+                      crpc::TimePoint now);
   void resolve_call(std::uint64_t call_id, const crpc::CallResult& result);
   /// Returns the payload bytes of the call.
   std::uint64_t issue_bulk(SessionEntry& entry, crpc::TimePoint arrival_time);
@@ -121,7 +131,8 @@ class LoadThread {
   /// Small calls that have completed in the current iteration.
   std::int64_t completion_count_ = 0;
 
-  std::array<SessionEntry*, 3> next_sessions_{};
+  Lookahead<GeneratedCall> next_calls_;
+  Lookahead<Arrival> next_arrivals_;
   ArrivalSchedule call_schedule_;
   ArrivalSchedule bulk_schedule_;
   ArrivalSchedule churn_schedule_;

@@ -14,6 +14,11 @@ constexpr std::uint64_t mix_words(std::uint64_t left, std::uint64_t right) {
   return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
 }
 
+/// Maps uniformly distributed `bits` to an integer in [0, bound).
+constexpr std::uint32_t scale_bits(std::uint32_t bits, std::uint64_t bound) {
+  return static_cast<std::uint32_t>((bits * bound) >> 32);
+}
+
 /// A counter-based pseudorandom generator (the wyrand construction): one multiplication per value.
 class Random {
  public:
@@ -25,14 +30,16 @@ class Random {
     state_ += kIncrement;
     return mix_words(state_, state_ ^ kMask);
   }
-  /// Returns an integer in [0, bound).
-  std::uint32_t draw_below(std::uint64_t bound) {
-    return static_cast<std::uint32_t>(((draw_bits() >> 32) * bound) >> 32);
+  std::pair<std::uint32_t, std::uint32_t> draw_halves() {
+    const std::uint64_t bits = draw_bits();
+    return {static_cast<std::uint32_t>(bits >> 32), static_cast<std::uint32_t>(bits)};
   }
+  /// Returns an integer in [0, bound).
+  std::uint32_t draw_below(std::uint64_t bound) { return scale_bits(draw_halves().first, bound); }
   /// Returns a number in [0, 1).
   double draw_fraction() { return static_cast<double>(draw_bits() >> 11) * 0x1p-53; }
   /// Returns an interarrival time of a Poisson process.
-  double draw_exponential(double mean) { return -mean * std::log(1 - draw_fraction()); }
+  double draw_exponential(double mean) { return -mean * std::log(static_cast<float>(1 - draw_fraction())); }
 
  private:
   static constexpr std::uint64_t kIncrement = 0xa0761d6478bd642f;
@@ -49,7 +56,10 @@ struct SizeRange {
   /// Parses "N" or "A-B". Throws crpc::Error unless kHeaderBytes <= A <= B <= kMaxMessageBytes.
   static SizeRange parse(std::string_view text);
 
-  std::uint32_t draw_size(Random& random) const { return minimum + random.draw_below(maximum - minimum + 1); }
+  /// See scale_bits.
+  std::uint32_t select_size(std::uint32_t bits) const {
+    return minimum + scale_bits(bits, maximum - minimum + 1);
+  }
 };
 
 /// Parses "N" or "A-B" into inclusive bounds. Throws crpc::Error unless lowest <= A <= B <= highest.
@@ -63,10 +73,10 @@ class ZipfDistribution {
   ZipfDistribution(std::uint32_t rank_count, double exponent);
 
   std::uint32_t draw_rank(Random& random) const {
-    const std::uint64_t bits = random.draw_bits();
-    const auto index = static_cast<std::uint32_t>(((bits >> 32) * buckets_.size()) >> 32);
+    const auto [index_bits, alias_bits] = random.draw_halves();
+    const std::uint32_t index = scale_bits(index_bits, buckets_.size());
     // A mask instead of a branch, which would be unpredictable.
-    const std::uint32_t alias_mask = static_cast<std::uint32_t>(bits) < buckets_[index].threshold ? 0 : ~0U;
+    const std::uint32_t alias_mask = alias_bits < buckets_[index].threshold ? 0 : ~0U;
     const Bucket& bucket = buckets_[index ^ ((index ^ buckets_[index].alias_index) & alias_mask)];
     return bucket.first_rank + random.draw_below(bucket.rank_count);
   }

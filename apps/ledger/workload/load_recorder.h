@@ -35,8 +35,8 @@ class LoadRecorder {
   void record_issue() { ++issued_count_; }
   /// Verifies `message` and records the call as successful or as a wrong response. Returns whether it is
   /// correct.
-  bool record_response(const CallSample& sample, const Request& request, std::uint32_t request_bytes,
-                       crpc::ByteView message) {
+  [[gnu::always_inline]] bool record_response(const CallSample& sample, const Request& request,
+                                              std::uint32_t request_bytes, crpc::ByteView message) {
     if (!audit_response(request, message)) [[unlikely]] {
       record_error(sample, "wrong_response");
       return false;
@@ -63,17 +63,19 @@ class LoadRecorder {
   void record_missed_arrivals(std::uint64_t count);
 
   /// Verifies `message` and adds its update to the balance digest. Also for the response in a resolution.
-  bool audit_response(const Request& request, crpc::ByteView message) {
+  [[gnu::always_inline]] bool audit_response(const Request& request, crpc::ByteView message) {
     const std::optional<Response> response = decode_response(request, message);
-    answered_update_count_ += response && request.operation != Operation::kLookup ? 1 : 0;
-    if (!response) {
+    if (!response) [[unlikely]] {
       ++wrong_response_count_;
-    } else if (response->outcome == Outcome::kApplied) {
+      return false;
+    }
+    answered_update_count_ += request.operation != Operation::kLookup ? 1 : 0;
+    if (response->outcome == Outcome::kApplied) [[likely]] {
       balance_digest_ += compute_update_digest(request.account, request.get_delta());
     } else if (response->outcome == Outcome::kUnknownAccount) {
       ++unknown_account_count_;
     }
-    return response.has_value();
+    return true;
   }
 
   void record_bulk_issue() { ++bulk_issued_count_; }

@@ -3,40 +3,24 @@
 #include <algorithm>
 
 namespace ledger {
-namespace {
 
-// Small enough for the L1 cache, and prime, so that a fragment at a wrong offset does not match.
-constexpr std::size_t kPeriod = 4093;
-
-// Two periods, so that one whole period is contiguous from any position.
-constexpr auto kPattern = [] {
-  std::array<std::byte, 2 * kPeriod> pattern{};
+constexpr std::array<std::byte, 2 * kPaddingPeriod> kPaddingPattern = [] {
+  std::array<std::byte, 2 * kPaddingPeriod> pattern{};
   Random random(1);
-  for (std::size_t index = 0; index < kPeriod; ++index) {
-    pattern[index] = pattern[index + kPeriod] = static_cast<std::byte>(random.draw_bits());
+  for (std::size_t index = 0; index < kPaddingPeriod; ++index) {
+    pattern[index] = pattern[index + kPaddingPeriod] = static_cast<std::byte>(random.draw_bits());
   }
   return pattern;
 }();
 
-}  // namespace
-
 void fill_padding(std::span<std::byte> padding, std::uint64_t position) {
-  const std::byte* source = &kPattern[position % kPeriod];
-  for (std::size_t offset = 0; offset < padding.size(); offset += kPeriod) {
-    std::size_t size = std::min(kPeriod, padding.size() - offset);
+  const std::byte* source = &kPaddingPattern[position % kPaddingPeriod];
+  for (std::size_t offset = 0; offset < padding.size(); offset += kPaddingPeriod) {
+    std::size_t size = std::min(kPaddingPeriod, padding.size() - offset);
     // Hides the bound on `size`. Otherwise GCC emits `rep movs`, which is slow for short copies.
     asm("" : "+r"(size));
     std::memcpy(&padding[offset], source, size);
   }
-}
-
-bool verify_padding(crpc::ByteView padding, std::uint64_t position) {
-  const std::byte* expected = &kPattern[position % kPeriod];
-  for (std::size_t offset = 0; offset < padding.size(); offset += kPeriod) {
-    if (std::memcmp(&padding[offset], expected, std::min(kPeriod, padding.size() - offset)) != 0)
-      return false;
-  }
-  return true;
 }
 
 }  // namespace ledger

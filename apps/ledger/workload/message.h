@@ -68,9 +68,20 @@ struct Response {
   }
 };
 
+/// Small enough for the L1 cache, and prime, so that a fragment at a wrong offset does not match.
+inline constexpr std::size_t kPaddingPeriod = 4093;
+/// Two periods, so that one whole period is contiguous from any position.
+extern const std::array<std::byte, 2 * kPaddingPeriod> kPaddingPattern;
+
 /// Padding is a section of one periodic pseudorandom byte sequence, starting at `position`.
 void fill_padding(std::span<std::byte> padding, std::uint64_t position);
-bool verify_padding(crpc::ByteView padding, std::uint64_t position);
+inline bool verify_padding(crpc::ByteView padding, std::uint64_t position) {
+  const std::byte* expected = &kPaddingPattern[position % kPaddingPeriod];
+  for (; padding.size() > kPaddingPeriod; padding = padding.subspan(kPaddingPeriod)) {
+    if (std::memcmp(padding.data(), expected, kPaddingPeriod) != 0) return false;
+  }
+  return padding.empty() || std::memcmp(padding.data(), expected, padding.size()) == 0;
+}
 
 inline std::uint64_t compute_checksum(const FieldWords& words, std::size_t message_bytes) {
   // Odd multipliers: a change of any one term always changes the sum.
@@ -120,10 +131,9 @@ inline bool verify_header(crpc::ByteView message) {
 }
 
 /// Verifies every byte of `message`.
-inline bool verify_message(crpc::ByteView message) {
-  return verify_header(message) && (message.size() == kHeaderBytes ||
-                                    verify_padding(message.subspan(kHeaderBytes),
-                                                   get_padding_position(load_value<std::uint64_t>(message))));
+[[gnu::always_inline]] inline bool verify_message(crpc::ByteView message) {
+  return verify_header(message) && verify_padding(message.subspan(kHeaderBytes),
+                                                  get_padding_position(load_value<std::uint64_t>(message)));
 }
 
 /// Returns the request, or nothing if any byte of `message` is wrong.
@@ -138,7 +148,8 @@ inline bool verify_message(crpc::ByteView message) {
 }
 
 /// Returns the response, or nothing unless `message` is an intact response to `request`.
-inline std::optional<Response> decode_response(const Request& request, crpc::ByteView message) {
+[[gnu::always_inline]] inline std::optional<Response> decode_response(const Request& request,
+                                                                      crpc::ByteView message) {
   if (message.size() != request.response_bytes || !verify_message(message)) return std::nullopt;
   const auto response = load_value<Response>(message);
   if (response.call_id != request.call_id || response.account != request.account || response.balance < 0 ||
@@ -148,22 +159,31 @@ inline std::optional<Response> decode_response(const Request& request, crpc::Byt
   return response;
 }
 
-/// Reusable storage for one outgoing message.
+/// Makes one outgoing message at a time without copying its padding: it writes the header into its own copy
+/// of the padding sequence, in front of the message's section.
 class MessageEncoder {
  public:
   /// The result is valid until the next call.
   template <class Fields>
   crpc::ByteView encode_fields(const Fields& fields, std::size_t message_bytes) {
-    if (storage_.size() < message_bytes) [[unlikely]] {
-      storage_.resize(message_bytes);
+    if (storage_.size() < kPaddingPeriod + message_bytes) [[unlikely]] {
+      storage_.resize(kPaddingPeriod + message_bytes);
+      fill_padding(storage_, kFirstPosition);
     }
-    const std::span message(storage_.data(), message_bytes);
-    encode_message(fields, message);
+    std::memcpy(&storage_[header_offset_], &kPaddingPattern[kFirstPosition + header_offset_], kHeaderBytes);
+    header_offset_ = get_padding_position(fields.pack_words().first) % kPaddingPeriod;
+    const std::span message(&storage_[header_offset_], message_bytes);
+    encode_header(fields, message);
     return message;
   }
 
  private:
+  /// Of the first byte of `storage_` in the padding sequence.
+  static constexpr std::size_t kFirstPosition = kPaddingPeriod - kHeaderBytes;
+
   std::vector<std::byte> storage_;
+  /// Of the latest message.
+  std::size_t header_offset_ = 0;
 };
 
 }  // namespace ledger

@@ -42,19 +42,24 @@ struct GeneratedCall {
 class RequestGenerator {
  public:
   explicit RequestGenerator(const WorkloadOptions& options)
-      : options_(options), ranks_(options.account_count, options.zipf_exponent) {}
+      : options_(options),
+        ranks_(options.account_count, options.zipf_exponent),
+        has_handler_time_(options.handler_us > 0 || options.slow_fraction > 0 ||
+                          options.blocking_fraction > 0) {}
 
   GeneratedCall generate_call(std::uint64_t call_id) const {
     Random random(options_.seed, call_id);
+    const auto [amount_bits, operation_bits] = random.draw_halves();
+    const auto [request_bits, response_bits] = random.draw_halves();
     Request request{.call_id = call_id,
                     .account = static_cast<std::uint32_t>(ranks_.draw_rank(random) * kRankStride %
                                                           options_.account_count),
-                    .amount = static_cast<std::uint16_t>(1 + random.draw_below(kMaxAmount)),
-                    .operation = static_cast<Operation>(random.draw_below(3)),
-                    .response_bytes = options_.response_bytes.draw_size(random)};
-    if (options_.handler_us > 0 || options_.slow_fraction > 0 || options_.blocking_fraction > 0)
+                    .amount = static_cast<std::uint16_t>(1 + scale_bits(amount_bits, kMaxAmount)),
+                    .operation = static_cast<Operation>(scale_bits(operation_bits, 3)),
+                    .response_bytes = options_.response_bytes.select_size(response_bits)};
+    if (has_handler_time_) [[unlikely]]
       draw_handler_time(random, request);
-    return {request, options_.request_bytes.draw_size(random)};
+    return {request, options_.request_bytes.select_size(request_bits)};
   }
 
  private:
@@ -77,6 +82,7 @@ class RequestGenerator {
 
   WorkloadOptions options_;
   ZipfDistribution ranks_;
+  bool has_handler_time_;
 };
 
 }  // namespace ledger
