@@ -13,6 +13,7 @@ int main(int argc, char** argv) try {
   ledger::add_duration_flag<std::ratio<1>>(app, "--seconds", settings.duration, 0.01, 3600,
                                            "Duration of each case");
   app.add_option("--filter", settings.filter, "Run the cases whose name matches this regular expression");
+  app.add_flag("--retrying", settings.uses_retrying_sessions, "Use retrying sessions, also in fan-out");
 
   CLI::App& fan_out = *app.add_subcommand("fan-out", "Open-loop calls through one Client to many servers");
   ledger::add_number_flag(fan_out, "--servers", settings.server_count, 1, 4096, "Server endpoints");
@@ -25,7 +26,6 @@ int main(int argc, char** argv) try {
                           "Share of lost datagrams in each direction");
   ledger::add_duration_flag<std::milli>(fan_out, "--timeout-ms", settings.timeout, 0.1, 1e6,
                                         "Timeout of a call");
-  fan_out.add_flag("--retrying", settings.uses_retrying_sessions, "Call through retrying sessions");
   fan_out.add_flag("--busy-poll-producers", settings.producers_busy_poll,
                    "Submit each call at its arrival time, instead of sleeping between batches");
   ledger::add_number_flag(fan_out, "--producer-threads", settings.producer_thread_count, 1, 256,

@@ -291,7 +291,9 @@ bool run_case(const Case& benchmark_case, const Settings& settings) {
                 .credentials = key, .cpus = settings.select_cpus(2, 1), .tuning = tuning}))
           : open_session(endpoint.emplace(crpc::EndpointOptions{.credentials = key, .tuning = tuning}));
 
-  ClosedLoop loop(benchmark_case, session, endpoint ? &*endpoint : nullptr);
+  ClosedLoop loop(benchmark_case,
+                  settings.uses_retrying_sessions ? crpc::make_retrying_session(session) : session,
+                  endpoint ? &*endpoint : nullptr);
   loop.run_for(settings.duration / 5);
   const double seconds = to_seconds(loop.run_for(settings.duration));
   const double calls_per_second = static_cast<double>(loop.get_completed_count()) / seconds;

@@ -65,6 +65,7 @@ struct ClientThread::CallRecord {
   CallId id;
   TimePoint submit_time;
   TimePoint deadline;
+  RetryHandler* retry_handler;
   MethodId method;
   std::uint16_t inline_request_bytes;
   Priority priority;
@@ -113,6 +114,11 @@ inline void ClientThread::submit_to_endpoint(SessionTarget& target, const Submis
   } catch (...) {
     if (!callback) throw;  // NOLINT(bugprone-use-after-move): a backend that throws may not have taken it.
     count_refusal(submission.method, Status::kResourceExhausted);
+    if (submission.retry_handler != nullptr) {
+      submission.retry_handler->adopt_refused_call(submission, options, submission.id,
+                                                   {Status::kResourceExhausted, Execution::kNotExecuted},
+                                                   callback);
+    }
     fail_submission(callback, describe_current_exception());
   }
 }
@@ -179,8 +185,12 @@ CallId ClientThread::refuse_for_ring(MethodId method, Duration timeout, std::siz
 
 CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submission,
                                   const CallOptions& options, CallCallback& callback) {
-  if (is_queue_full(target)) [[unlikely]]
+  // Only the endpoint's thread may use the handler, so the retrying session gets the call back instead.
+  const bool returns_refused_call = submission.retry_handler != nullptr;
+  if (is_queue_full(target)) [[unlikely]] {
+    if (returns_refused_call) return 0;
     return refuse_for_full_queue(target, submission.method, callback, /*is_retry_exhausted=*/false);
+  }
   const TimePoint submit_time = submission_clock.get_time();
   ByteView inline_request = submission.request;
   // Everything that can throw precedes the reservation, because an uncommitted record is never freed.
@@ -195,6 +205,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
     }
     const std::size_t queued_bytes = buffered_request_bytes_.load(std::memory_order_relaxed);
     if (queued_bytes != 0 && queued_bytes + size > limits_.max_queued_bytes) {
+      if (returns_refused_call) return 0;
       return refuse_call(
           submission.method, Status::kQueueFull,
           {"the client's submission ring would hold {value} request bytes, but max_queued_bytes is {limit}",
@@ -213,6 +224,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   const RecordRing::Reservation reservation =
       ring_.reserve_record(request_offset + inline_request.size() + metadata.size(), max_backlog_bytes);
   if (reservation.record == nullptr) {
+    if (returns_refused_call) return 0;
     return refuse_for_ring(submission.method, deadline - submit_time, max_backlog_bytes, callback,
                            /*is_retry_exhausted=*/false);
   }
@@ -227,6 +239,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
                                       id,
                                       submit_time,
                                       deadline,
+                                      submission.retry_handler,
                                       submission.method,
                                       static_cast<std::uint16_t>(inline_request.size()),
                                       options.priority,
@@ -380,10 +393,16 @@ bool ClientThread::post_continuation(std::function<void()> continuation) {
   return post_task([continuation = std::move(continuation)](Endpoint&) { continuation(); });
 }
 
+void ClientThread::post_or_retain_task(std::function<void()> task) {
+  if (is_inherited() || post_after_calls(task)) return;
+  const std::lock_guard lock(retirement_mutex_);
+  if (!is_ring_drained_) retained_tasks_.push_back(std::move(task));
+}
+
 void ClientThread::release_target(std::shared_ptr<SessionTarget> target) {
   if (is_inherited()) return retain_inherited_object(new std::shared_ptr(std::move(target)));
   if (post_after_calls([target] { target->session = Session(); })) return;
-  const std::lock_guard lock(retired_targets_mutex_);
+  const std::lock_guard lock(retirement_mutex_);
   retired_targets_.push_back(std::move(target));
 }
 
@@ -412,6 +431,11 @@ void ClientThread::finish_work() {
     if (!forward_calls(loop_.get_time())) std::this_thread::sleep_for(kCommitCheckInterval);
   }
   CRPC_ASSERT(buffered_request_bytes_ == 0);
+  run_ordered_tasks();
+  std::vector<std::function<void()>> tasks;  // Their destructors may take the mutex.
+  const std::lock_guard lock(retirement_mutex_);
+  is_ring_drained_ = true;
+  tasks.swap(retained_tasks_);
 }
 
 bool ClientThread::forward_calls(TimePoint now) {
@@ -484,7 +508,8 @@ void ClientThread::fail_call(CallRecord& record, Status status, const ErrorText&
         .invoke({.status = status,
                  .execution = Execution::kNotExecuted,
                  .timing = record.record_timing ? &timing : nullptr,
-                 .error = error});
+                 .error = error,
+                 .is_retry_exhausted = record.retry_handler != nullptr && status == Status::kTimeout});
   });
 }
 
@@ -510,6 +535,7 @@ ClientThread::CallExtension ClientThread::take_extension(CallRecord& record) {
   for (std::byte* record : records) prefetch_for_write(record, sizeof(CallRecord));
   for (std::byte* record : records) {
     prefetch_for_read(get_call(record)->target, 1);
+    if (const RetryHandler* handler = get_call(record)->retry_handler) handler->prefetch_counts();
     prefetch_for_read(record, sizeof(CallRecord) + get_call(record)->inline_request_bytes);
   }
   // The state of one busy session is already in the cache.
@@ -544,6 +570,7 @@ void ClientThread::forward_call(CallRecord& record) {
   }
   Submission submission{
       record.method, {suffix, record.inline_request_bytes}, nullptr, record.id, record.submit_time};
+  submission.retry_handler = record.retry_handler;
   if (!storage.empty()) {
     submission.request = storage.get_view();
     submission.storage = &storage;

@@ -65,11 +65,13 @@ class ClientThread final : public EndpointThread, private CallSource {
                           const std::function<void()>& callback);
   /// See SessionBackend::admit_retry.
   bool admit_retry(const SessionTarget& target);
-  /// See OverloadGate.
+  /// See ProxyBackend::try_refuse_without_retry.
   CallId try_refuse_without_retry(const SessionTarget& target, MethodId method, const CallOptions& options,
                                   CallCallback& callback);
   /// See SessionBackend::post_continuation.
   bool post_continuation(std::function<void()> continuation);
+  /// See ProxyBackend::post_after_calls.
+  void post_or_retain_task(std::function<void()> task);
   /// Frees `target` once no call in the ring and no task refers to it.
   void release_target(std::shared_ptr<SessionTarget> target);
 
@@ -174,7 +176,11 @@ class ClientThread final : public EndpointThread, private CallSource {
   std::atomic<std::int64_t> retry_debt_{0};
   /// The first is for the endpoint thread, which must not wait for the mutex of a preempted submitter.
   std::array<RefusalCounts, 9> refusal_counts_;
-  std::mutex retired_targets_mutex_;
+  /// Guards the next three members.
+  std::mutex retirement_mutex_;
+  bool is_ring_drained_ = false;
+  /// Tasks from after request_stop. They own objects to which the calls in the ring may refer.
+  std::vector<std::function<void()>> retained_tasks_;
   /// Targets released after request_stop, when the endpoint may still be using their sessions.
   std::vector<std::shared_ptr<SessionTarget>> retired_targets_;
 

@@ -11,7 +11,7 @@
 namespace crpc::detail {
 namespace {
 
-class ProxySession final : public SessionBackend, public OverloadGate {
+class ProxySession final : public ProxyBackend {
  public:
   ProxySession(std::shared_ptr<ClientThread> thread, std::shared_ptr<SessionTarget> target)
       : thread_(std::move(thread)), target_(std::move(target)) {}
@@ -31,6 +31,7 @@ class ProxySession final : public SessionBackend, public OverloadGate {
       return thread_->submit_call(*target_, submission, options, std::move(callback));
     } catch (const std::bad_alloc&) {
       if (!callback) throw;  // NOLINT(bugprone-use-after-move): only a submitted call takes it.
+      if (submission.retry_handler != nullptr) return 0;
       const Completion& refusal = get_allocation_refusal(*this);
       return thread_->refuse_call(submission.method, refusal.status, refusal.error, callback);
     }
@@ -68,6 +69,10 @@ class ProxySession final : public SessionBackend, public OverloadGate {
   bool has_closed() const override { return is_closed_ || thread_->has_closed(); }
 
   bool admit_retry() override { return thread_->admit_retry(*target_); }
+
+  void post_after_calls(std::function<void()> task) override {
+    thread_->post_or_retain_task(std::move(task));
+  }
 
   CallId try_refuse_without_retry(MethodId method, const CallOptions& options,
                                   CallCallback& callback) override {

@@ -6,18 +6,17 @@
 
 namespace crpc::detail {
 
-/// Implemented by the backend of a proxy session. It lets a retrying session refuse a call before it copies
-/// the call's arguments or writes to memory that the endpoint's thread uses (journal/client-overload.md).
-class OverloadGate {
+/// What a retrying session needs from the backend of a proxy session.
+class ProxyBackend : public SessionBackend {
  public:
+  /// Runs `task` on the endpoint's thread, once the calls and cancellations so far have reached the endpoint.
+  /// If the Client is being destroyed, `task` is only kept until then.
+  virtual void post_after_calls(std::function<void()> task) = 0;
   /// Completes the call if the calling thread would refuse it for a full queue or ring, and admit_retry would
   /// then return false. That may destroy this object. Returns an id that is unique per endpoint, or else
-  /// zero.
+  /// zero. It writes to no memory that the endpoint's thread uses (journal/client-overload.md).
   virtual CallId try_refuse_without_retry(MethodId method, const CallOptions& options,
                                           CallCallback& callback) = 0;
-
- protected:
-  ~OverloadGate() = default;
 };
 
 /// Returns a thread-safe session that forwards to a session of the endpoint of `thread`.

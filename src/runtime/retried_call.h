@@ -7,13 +7,12 @@
 #include <optional>
 #include <vector>
 
-#include "crpc/detail/session_backend.h"
+#include "core/client/call.h"
 #include "endpoint/task_queue.h"
 #include "util/prefetch.h"
 
 namespace crpc::detail {
 
-class RetryingSession;
 struct RetriedCall;
 
 // NOLINTBEGIN(readability-identifier-naming): Boost prescribes these names.
@@ -83,6 +82,7 @@ struct alignas(64) RetriedCall {
 
   /// Prepares the object for another call.
   void reset_state() {
+    id.store(0, std::memory_order_relaxed);
     callback.reset();
     attempt_id.store(0, std::memory_order_relaxed);
     attempt_count = 0;
@@ -96,12 +96,14 @@ struct alignas(64) RetriedCall {
 
   static constexpr std::size_t kMaxReusedRequestBytes = 1536;
 
-  std::shared_ptr<RetryingSession> session;
+  boost::intrusive_ptr<RetryHandler> session;
   /// Zero once the call has completed.
   std::atomic<CallId> id{0};
   /// The id of the latest attempt in `attempt_backend`, or zero until the first is submitted.
   std::atomic<CallId> attempt_id{0};
   SessionBackend* attempt_backend = nullptr;
+  /// If the session has adopted the call, the id that the application has, modulo Call::kIdModulus.
+  std::optional<CallId> adopted_id;
   std::atomic<std::uint32_t> reference_count{0};
   std::uint32_t table_index = 0;
   RetriedCall* next_returned_call = nullptr;
@@ -156,12 +158,14 @@ class RetriedCallTable {
   static RetriedCallPointer activate_call(RetriedCall& call, CallId serial_number) {
     prefetch_for_write(&call, sizeof(call));
     call.reference_count.store(1, std::memory_order_release);
-    call.id.store(serial_number << kIndexBits | call.table_index, std::memory_order_release);
+    call.id.store(kTableFlag | serial_number << kIndexBits | call.table_index, std::memory_order_release);
     return {&call, false};
   }
 
   /// Returns an id for a call that never enters the table. Its index is one that no call has.
-  static CallId make_unlisted_id(CallId number) { return number << kIndexBits | kIndexMask; }
+  static CallId make_unlisted_id(CallId number) { return kTableFlag | number << kIndexBits | kIndexMask; }
+  /// False for the id of a first attempt that bypassed the table.
+  static bool is_table_id(CallId id) { return (id & kTableFlag) != 0; }
 
   /// Takes a call without references, after reset_state. It needs no lock, so the submitting threads cannot
   /// delay the endpoint's. Returns true if collect_returned_calls is due.
@@ -204,9 +208,10 @@ class RetriedCallTable {
   }
 
  private:
-  /// More calls than this would take over 100 GB. An id repeats after 2^36 calls.
+  /// More calls than this would take over 100 GB. An id repeats after 2^35 calls.
   static constexpr int kIndexBits = 28;
   static constexpr CallId kIndexMask = (CallId{1} << kIndexBits) - 1;
+  static constexpr CallId kTableFlag = CallId{1} << 63;
   /// Bounds the memory of an idle session.
   static constexpr std::size_t kMaxReturnedCount = 128;
   /// Calls complete in bursts, so the number of spare objects follows the number in use.

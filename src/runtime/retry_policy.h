@@ -31,8 +31,8 @@ class RetryPolicy {
             (options_.is_idempotent != nullptr && options_.is_idempotent(method)));
   }
 
-  /// Thread-safe, unlike the members below.
-  void record_call() { budget_->record_call(); }
+  /// The budget is thread-safe, unlike the members below.
+  RetryBudget& get_budget() const { return *budget_; }
   /// False if the call must end.
   bool can_retry(std::uint32_t attempt_count, Duration remaining_time) const;
   /// Charges the budget for another attempt. Requires can_retry.

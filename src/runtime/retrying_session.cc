@@ -1,5 +1,6 @@
 #include <mutex>
 #include <new>
+#include <unordered_map>
 
 #include "api/allocation_refusal.h"
 #include "api/intercepting_session.h"
@@ -8,7 +9,7 @@
 #include "crpc/typed.h"
 #include "endpoint/event_loop.h"
 #include "runtime/endpoint_thread.h"
-#include "runtime/proxy_session.h"
+#include "runtime/redirectable_session.h"
 #include "runtime/result_waiter.h"
 #include "runtime/retried_call.h"
 #include "runtime/retry_policy.h"
@@ -17,62 +18,54 @@
 namespace crpc {
 namespace detail {
 
-class RetryingSession final : public SessionBackend, public std::enable_shared_from_this<RetryingSession> {
+/// Submits the first attempt of a call as a plain call, which costs no copy and no allocation. The call gets
+/// a RetriedCall only if that attempt is not executed: the session then *adopts* it. A call with
+/// `on_resolution`, with timing or of a stream has one from the start (journal/retries-without-copies.md).
+class RetryingSession final : public RedirectableSession, public RetryHandler {
  public:
   RetryingSession(const Session& session, const RetryOptions& options,
                   std::span<const MethodId> idempotent_methods)
-      : session_(session),
-        backend_(session.get_backend()),
+      : RedirectableSession(session),
         resolution_timeout_(options.resolution_timeout),
         policy_(options, idempotent_methods,
-                backend_.share_retry_budget(options.budget_ratio, options.budget_burst)) {}
+                backend_.share_retry_budget(options.budget_ratio, options.budget_burst)) {
+    budget_ = &policy_.get_budget();
+  }
+
+  /// Returns the application's reference. The calls in a Client's ring have none, so it outlasts them.
+  std::shared_ptr<SessionBackend> make_handle() {
+    return {this, [reference = SessionPointer(this)](RetryingSession* session) mutable {
+              const SessionPointer self = std::move(reference);
+              if (ProxyBackend* proxy = session->current_proxy_) proxy->post_after_calls([self] {});
+            }};
+  }
 
   CallId submit_call(const Submission& submission, const CallOptions& options,
                      CallCallback&& callback) override {
-    if (!callback || fork_detector_.is_inherited())
-      return backend_.submit_call(submission, options, std::move(callback));
-    policy_.record_call();
-    if (OverloadGate* const gate = current_gate_; gate != nullptr && !options.record_timing) {
-      if (const CallId id = gate->try_refuse_without_retry(submission.method, options, callback))
-        return RetriedCallTable::make_unlisted_id(id);
+    if (submission.retry_handler != nullptr) return 0;  // An attempt has only one handler.
+    if (callback) budget_->record_call();
+    if (NameState::get_change_count() != name_change_count_.load(std::memory_order_relaxed)) [[unlikely]] {
+      record_name_change();
+    } else if (!options.on_resolution && !options.record_timing &&
+               submission.stream_role == StreamRole::kNone) {
+      const Submission attempt{.method = submission.method,
+                               .request = submission.request,
+                               .storage = submission.storage,
+                               .retry_handler = this};
+      if (const CallId id = current_backend_.load()->submit_call(attempt, options, std::move(callback)))
+        return id;
     }
-    CallPointer call;
-    const TimePoint now = get_time();
-    try {
-      std::unique_lock lock(mutex_);
-      const auto [spare_call, serial_number] = calls_.take_spare_call();
-      lock.unlock();
-      call = RetriedCallTable::activate_call(*spare_call, serial_number);
-      call->session = shared_from_this();
-      call->store_arguments(submission, options, now);
-    } catch (const std::bad_alloc&) {
-      if (call) remove_call(*call);
-      if (has_own_thread() && !EndpointThread::is_any_current()) {
-        deliver_refusal(std::move(callback), get_allocation_refusal(backend_));
-      } else {
-        // A callback that repeats the call must let this thread poll, or no call frees its memory.
-        refuse_unallocated_call(session_, std::move(callback));
-      }
-      return RetriedCallTable::make_unlisted_id(0);
-    }
-    const CallId id = call->id;
-    try {
-      call->callback = std::move(callback);
-      start_attempt(call, now);
-    } catch (...) {
-      remove_call(*call);
-      throw;
-    }
-    return id;
+    // NOLINTNEXTLINE(bugprone-use-after-move): a backend that returns zero has not taken it.
+    return submit_listed_call(submission, options, std::move(callback));
   }
 
   CallResult call_blocking(const Submission& submission, const CallOptions& options) override {
     if (EndpointThread::is_any_current()) return backend_.call_blocking(submission, options);  // Refuses.
-    const auto self = shared_from_this();
+    const SessionPointer self(has_own_thread() ? nullptr : this);  // A callback may destroy the last handle.
     const ImmediateRefusalScope scope;
     ResultWaiter waiter;
     submit_call(submission, options, [&waiter](const CallResult& result) { waiter.set_result(result); });
-    if (!has_own_thread()) {
+    if (self) {
       const bool is_refused = waiter.is_ready();
       run_loop_until([&] { return !is_refused && waiter.is_ready(); },
                      is_refused ? kRefusalWait : Duration::max());
@@ -82,14 +75,14 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
 
   void cancel_call(CallId id) override {
     if (fork_detector_.is_inherited()) return;
-    std::unique_lock lock(mutex_);
-    const CallPointer call = calls_.find_call(id);
-    lock.unlock();
-    if (call) post_continuation([this, call] { abort_call(call, Status::kCancelled); });
+    if (!RetriedCallTable::is_table_id(id)) return cancel_first_attempt(id);
+    if (const CallPointer call = find_call(id))
+      post_continuation([this, call] { abort_call(call, Status::kCancelled); });
   }
 
   void close_session() override {
-    const auto self = shared_from_this();
+    const SessionPointer self(this);
+    is_closed_ = true;
     backend_.close_session();
     post_continuation([self] {
       std::unique_lock lock(self->mutex_);
@@ -101,21 +94,38 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     });
   }
 
-  void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) override {
-    current_backend_.load()->notify_on_capacity(request_bytes, std::move(callback));
+  void adopt_call(Call& call, const Completion& completion, CallQueues& queues) noexcept override {
+    if (!needs_adoption(completion)) return;
+    const Message* const message = call.is_in_block ? nullptr : &static_cast<DetachedCall&>(call).message;
+    const ByteView metadata = message != nullptr
+                                  ? message->metadata.get_view()
+                                  : ByteView(call.request + call.request_bytes, call.get_metadata_bytes());
+    CRPC_ASSERT(metadata.size() == call.get_metadata_bytes());
+    const Submission submission{
+        .method = call.method,
+        .request = call.get_request(),
+        .storage = call.request_bytes > kMaxSmallMessageBytes ? &message->body : nullptr,
+        .submit_time = call.submit_time};
+    const CallOptions options{.timeout = Duration::max(),
+                              .deadline = call.deadline,
+                              .priority = call.priority,
+                              .metadata = MetadataView(metadata),
+                              .wait_for_ready = call.waits_for_ready};
+    try {
+      if (completion.execution == Execution::kUnknown) call.extras = queues.create_extras({});
+      RetriedCall& adopted_call = store_first_attempt(submission, options, call.id, call.callback);
+      if (call.extras != nullptr) call.extras->on_resolution = make_resolution_callback(adopted_call);
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the call ends with `completion`.
+    }
   }
-  bool post_continuation(std::function<void()> continuation) override {
-    return backend_.post_continuation(std::move(continuation));
+
+  void adopt_refused_call(const Submission& submission, const CallOptions& options, CallId id,
+                          const Completion& completion, CallCallback& callback) noexcept override {
+    try {
+      if (needs_adoption(completion)) store_first_attempt(submission, options, id, callback);
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the call ends with `completion`.
+    }
   }
-  bool has_closed() const override { return backend_.has_closed(); }
-  bool admit_retry() override { return current_backend_.load()->admit_retry(); }
-  bool has_connection() const override { return current_backend_.load()->has_connection(); }
-  void dispatch_task(const std::function<void()>& task) override { backend_.dispatch_task(task); }
-  bool has_own_thread() const override { return backend_.has_own_thread(); }
-  void run_loop_until(const std::function<bool()>& condition, Duration timeout) override {
-    backend_.run_loop_until(condition, timeout);
-  }
-  TimePoint get_time() const override { return backend_.get_time(); }
 
   void recycle_call(RetriedCall& call) {
     call.reset_state();
@@ -126,6 +136,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
 
  private:
   using CallPointer = RetriedCallPointer;
+  using SessionPointer = boost::intrusive_ptr<RetryingSession>;
 
   struct AttemptCallback : PrefetchingCallable {
     void operator()(const CallResult& result) const {
@@ -140,6 +151,114 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     RetryingSession* session;
   };
 
+  CallPointer find_call(CallId table_id) {
+    const std::lock_guard lock(mutex_);
+    return calls_.find_call(table_id);
+  }
+
+  /// Returns a call of the table with a copy of the arguments. Throws std::bad_alloc.
+  CallPointer create_call(const Submission& submission, const CallOptions& options, TimePoint submit_time) {
+    std::unique_lock lock(mutex_);
+    const auto [spare_call, serial_number] = calls_.take_spare_call();
+    lock.unlock();
+    CallPointer call = RetriedCallTable::activate_call(*spare_call, serial_number);
+    call->session = this;
+    call->store_arguments(submission, options, submit_time);
+    return call;
+  }
+
+  [[gnu::noinline]] CallId submit_listed_call(const Submission& submission, const CallOptions& options,
+                                              CallCallback&& callback) {
+    if (!callback || fork_detector_.is_inherited())
+      return backend_.submit_call(submission, options, std::move(callback));
+    if (ProxyBackend* const proxy = current_proxy_; proxy != nullptr && !options.record_timing) {
+      if (const CallId id = proxy->try_refuse_without_retry(submission.method, options, callback))
+        return RetriedCallTable::make_unlisted_id(id);
+    }
+    CallPointer call;
+    const TimePoint now = get_time();
+    try {
+      call = create_call(submission, options, now);
+    } catch (const std::bad_alloc&) {
+      if (has_own_thread() && !EndpointThread::is_any_current()) {
+        deliver_refusal(std::move(callback), get_allocation_refusal(backend_));
+      } else {
+        // A callback that repeats the call must let this thread poll, or no call frees its memory.
+        refuse_unallocated_call(session_, std::move(callback));
+      }
+      return RetriedCallTable::make_unlisted_id(0);
+    }
+    const CallId id = call->id;
+    call->callback = std::move(callback);
+    start_attempt(call, now);
+    return id;
+  }
+
+  [[gnu::noinline]] void record_name_change() {
+    if (fork_detector_.is_inherited()) return;
+    const std::lock_guard lock(mutex_);
+    name_change_count_ = NameState::get_change_count();
+    name_change_time_ = get_time();
+  }
+
+  /// A first attempt records no count of name changes. One that may be older than the latest counts as older
+  /// than all, so only the redirect of its next attempt is followed.
+  AttemptStart find_attempt_start(TimePoint submit_time) {
+    const std::lock_guard lock(mutex_);
+    return {submit_time, submit_time > name_change_time_ ? name_change_count_.load() : 0};
+  }
+
+  /// A cancelled call does not wait for its resolution.
+  static bool needs_adoption(const Completion& completion) {
+    return completion.execution == Execution::kUnknown ? completion.status != Status::kCancelled
+                                                       : RetryPolicy::is_retryable(CallResult(completion));
+  }
+
+  /// Creates the state that start_attempt would have left. Throws std::bad_alloc before it takes `callback`.
+  RetriedCall& store_first_attempt(const Submission& submission, const CallOptions& options, CallId id,
+                                   CallCallback& callback) {
+    const TimePoint submit_time = submission.submit_time != TimePoint{} ? submission.submit_time : get_time();
+    const CallPointer call = create_call(submission, options, submit_time);
+    adopted_calls_[id % Call::kIdModulus] = call->id;
+    call->adopted_id = id % Call::kIdModulus;
+    call->attempt_start = find_attempt_start(submit_time);
+    call->attempt_count = 1;
+    call->attempt_id = id;
+    call->attempt_backend = current_backend_;
+    call->attempt_reference = call;
+    if (is_closed_) call->abort_status = Status::kClosed;
+    call->callback = std::exchange(callback, AttemptCallback{{}, call.get(), this});
+    return *call;
+  }
+
+  // The attempt may fail before its backend applies the cancellation, which is in the poll after it has
+  // reached the endpoint at the latest. So by the second check, the call has completed or is adopted.
+  void cancel_first_attempt(CallId id) {
+    const SessionPointer self(this);
+    backend_.cancel_call(id);
+    if (SessionBackend* const backend = current_backend_; backend != &backend_) backend->cancel_call(id);
+    const auto check_twice = [self, id] {
+      if (!self->cancel_adopted_call(id))
+        self->post_continuation([self, id] { self->cancel_adopted_call(id); });
+    };
+    if (ProxyBackend* const proxy = current_proxy_) return proxy->post_after_calls(check_twice);
+    post_continuation(check_twice);
+  }
+
+  /// Returns false if no adopted call has the application's `id`.
+  bool cancel_adopted_call(CallId id) {
+    const auto entry = adopted_calls_.find(id % Call::kIdModulus);
+    const CallPointer call = entry != adopted_calls_.end() ? find_call(entry->second) : nullptr;
+    if (call) abort_call(call, Status::kCancelled);
+    return call != nullptr;
+  }
+
+  std::function<void(const CallResult&)> make_resolution_callback(RetriedCall& call) {
+    return [this, &call](const CallResult& resolution) {
+      handle_resolution(std::exchange(call.attempt_reference, nullptr), resolution);
+    };
+  }
+
   void start_attempt(const CallPointer& call, TimePoint now) {
     if (call->is_timed && call->result) [[unlikely]]
       call->earlier_timing = call->sum_timings(call->result->get_completion().timing, now);
@@ -149,9 +268,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     call->result.reset();
     call->attempt_start = {now, NameState::get_change_count()};
     CallOptions options = call->options;
-    options.on_resolution = [this, &state = *call](const CallResult& resolution) {
-      handle_resolution(std::exchange(state.attempt_reference, nullptr), resolution);
-    };
+    options.on_resolution = make_resolution_callback(*call);
     SessionBackend* const backend = call->attempt_backend = current_backend_;
     CallId attempt_id = 0;
     call->attempt_reference = call;
@@ -175,11 +292,8 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   void follow_redirect_later(const CallResult& result, const AttemptStart& attempt_start) {
     const std::optional<Address> address = result.get_redirect_address();
     if (!address) return;
-    post_continuation([self = shared_from_this(), address, attempt_start] {
-      if (const auto backend = self->backend_.follow_redirect(*address, attempt_start)) {
-        self->current_backend_ = backend.get();
-        self->current_gate_ = dynamic_cast<OverloadGate*>(backend.get());
-      }
+    post_continuation([self = SessionPointer(this), address, attempt_start] {
+      self->apply_redirect(*address, attempt_start);
     });
   }
 
@@ -345,7 +459,8 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   }
 
   void invoke_callback(RetriedCall& call, const Completion& completion) {
-    remove_call(call);
+    call.id.store(0, std::memory_order_relaxed);
+    if (call.adopted_id) adopted_calls_.erase(*std::exchange(call.adopted_id, std::nullopt));
     end_backoff(call);
     cancel_timer(call);
     CallCallback(std::move(call.callback)).invoke(completion);
@@ -355,21 +470,18 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     if (call.timer) EventLoop::get_current().cancel_timer(*std::exchange(call.timer, std::nullopt));
   }
 
-  static void remove_call(RetriedCall& call) { call.id.store(0, std::memory_order_relaxed); }
-
-  const Session session_;
-  SessionBackend& backend_;
-  /// Gets new attempts: `backend_`, or after a redirect the second session that it owns.
-  std::atomic<SessionBackend*> current_backend_{&backend_};
-  /// `current_backend_` if that is a proxy session, or else null.
-  std::atomic<OverloadGate*> current_gate_{dynamic_cast<OverloadGate*>(&backend_)};
   const Duration resolution_timeout_;
   const ForkDetector fork_detector_;
 
   RetryPolicy policy_;
+  std::atomic<bool> is_closed_{false};
+  /// The ids in `calls_` by RetriedCall::adopted_id. Only the endpoint's thread uses it.
+  std::unordered_map<CallId, CallId> adopted_calls_;
 
   alignas(64) AdaptiveMutex mutex_;
   RetriedCallTable calls_;
+  /// When `name_change_count_` was read.
+  TimePoint name_change_time_ = TimePoint::min();
 };
 
 void intrusive_ptr_add_ref(RetriedCall* call) {
@@ -378,7 +490,7 @@ void intrusive_ptr_add_ref(RetriedCall* call) {
 
 void intrusive_ptr_release(RetriedCall* call) {
   if (call->reference_count.fetch_sub(1, std::memory_order_acq_rel) == 1)
-    std::exchange(call->session, nullptr)->recycle_call(*call);
+    static_cast<RetryingSession&>(*std::exchange(call->session, nullptr)).recycle_call(*call);
 }
 
 }  // namespace detail
@@ -390,7 +502,7 @@ Session make_retrying_session(const Session& session, const RetryOptions& option
     return outer->replace_inner_session(
         make_retrying_session(outer->get_inner_session(), options, idempotent_methods));
   }
-  return Session(std::make_shared<detail::RetryingSession>(session, options, idempotent_methods));
+  return Session((new detail::RetryingSession(session, options, idempotent_methods))->make_handle());
 }
 
 }  // namespace crpc

@@ -96,6 +96,30 @@ TEST_F(ConcurrencyTest, DestroyingTheClientEndsABackoff) {
   EXPECT_THAT(call_text(kEcho, ""), IsRefusal(Status::kClosed));
 }
 
+TEST_F(ConcurrencyTest, CallsInTheRingOutliveTheirRetryingSession) {
+  start_and_connect();
+  session.get_backend().post_continuation([this] { blocker.block_thread(); });
+  blocker.wait_until_blocked();
+  make_retrying_session(session).call(kDefer, as_bytes("debit"), kCallOptions, results.make_callback());
+  blocker.release_thread();
+  deferred_calls.take_value().refuse("busy");
+  ServerCall second_attempt = deferred_calls.take_value();
+  second_attempt.respond(second_attempt.share_request());
+  EXPECT_THAT(results.take_value(), HasResponse("debit"));
+}
+
+TEST_F(ConcurrencyTest, CallsInTheRingOutliveTheirRetryingSessionAndClient) {
+  start_and_connect();
+  session.get_backend().post_continuation([this] {
+    client.reset();
+    blocker.block_thread();
+  });
+  blocker.wait_until_blocked();
+  make_retrying_session(session).call(kDefer, ByteView(), kCallOptions, results.make_callback());
+  blocker.release_thread();
+  EXPECT_EQ(results.take_value().status, Status::kClosed);
+}
+
 TEST_F(ConcurrencyTest, RetryingSessionHoldsABoundedNumberOfRefusedCalls) {
   start_and_connect({.ring_bytes = 1 << 14});
   session = make_retrying_session(session, {.budget_burst = 10});

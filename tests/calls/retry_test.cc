@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/simulation_fixture.h"
+#include "crpc/sleep.h"
 #include "crpc/task.h"
 #include "crpc/typed.h"
 
@@ -51,6 +52,53 @@ TEST_F(RetryTest, KeepsItsOwnCopyOfALargeRequest) {
   refusal_count = 2;
   const TrackedCall& call = submit_call(kCustom, make_payload(50000));
   EXPECT_THAT(wait_for_completion(call), HasResponse(make_payload(50000)));
+}
+
+TEST_F(RetryTest, RepeatsTheRequestAndMetadataFromEveryStateOfTheFirstAttempt) {
+  start_retrying({}, {.slot_count = 1, .max_queued_calls = 1});
+  constexpr MethodId kRefuseOnce = 77;
+  std::set<std::string> refused_requests;
+  server->get_endpoint().register_method(kRefuseOnce, [&](ServerCall call) -> Task<> {
+    const std::string request(as_text(call.request()));
+    EXPECT_EQ(call.get_metadata().find("first"), request.substr(0, 2));
+    if (request[0] == 'd') co_await sleep_for(5ms);
+    refused_requests.insert(request).second ? call.refuse("busy") : call.respond(as_bytes(request));
+  });
+  // The three calls of a round find a free slot, the queue, and a full queue.
+  for (const std::size_t request_bytes : {100, 1400, 50'000}) {
+    for (const char handler_kind : {'i', 'd'}) {
+      std::vector<std::pair<std::string, const TrackedCall*>> round;
+      for (const char number : {'1', '2', '3'}) {
+        const std::string request = std::string{handler_kind, number} + make_payload(request_bytes);
+        Metadata metadata;
+        metadata.set("first", request.substr(0, 2));
+        round.emplace_back(request, &submit_call(kRefuseOnce, request, {.metadata = metadata}));
+      }
+      for (const auto& [request, call] : round) EXPECT_THAT(wait_for_completion(*call), HasResponse(request));
+    }
+  }
+  EXPECT_EQ(refused_requests.size(), 18U);
+}
+
+TEST_F(RetryTest, CallContinuesAfterTheLastHandleIsDestroyed) {
+  start_retrying();
+  refusal_count = 2;
+  const TrackedCall& call = submit_call(kCustom, "debit");
+  session = {};
+  EXPECT_THAT(wait_for_completion(call), HasResponse("debit"));
+}
+
+TEST_F(RetryTest, CancellationIsNotLostWhileTheRefusalArrives) {
+  start_retrying({.initial_backoff = 100ms});
+  for (Duration delay{}; delay < 400us; delay += 5us) {
+    std::optional<Status> status;
+    const CallId id =
+        session.call(kCustom, ByteView(), {}, [&](const CallResult& result) { status = result.status; });
+    // A task runs between the reception of the refusal and the cancellations of the same poll.
+    client->get_endpoint().schedule_task(delay, [&] { session.cancel(id); });
+    simulation.run_for(5ms);
+    ASSERT_EQ(status, Status::kCancelled) << delay.count();
+  }
 }
 
 TEST_F(RetryTest, RetriesBlockingAndAwaitedCalls) {

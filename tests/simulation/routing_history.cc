@@ -7,8 +7,8 @@ constexpr Duration kMaxCompletionLateness = std::chrono::microseconds(100);
 
 }  // namespace
 
-std::size_t RoutingHistory::add_call(std::size_t shard, TimePoint due_time) {
-  calls_.push_back({shard, due_time});
+std::size_t RoutingHistory::add_call(std::size_t shard, TimePoint due_time, bool awaits_resolution) {
+  calls_.push_back({shard, due_time, awaits_resolution});
   return calls_.size() - 1;
 }
 
@@ -64,8 +64,9 @@ void RoutingHistory::record_outcome(std::size_t call_index, const CallResult& ca
 void RoutingHistory::check_calls_finished() {
   for (std::size_t index = 0; index < calls_.size(); ++index) {
     const Call& call = calls_[index];
-    require(call.execution && (call.execution != Execution::kUnknown || call.is_resolved), "completion",
-            "call {} lacks its completion or resolution", index);
+    require(call.execution &&
+                (call.execution != Execution::kUnknown || call.is_resolved || !call.awaits_resolution),
+            "completion", "call {} lacks its completion or resolution", index);
   }
   result.counts[{"total", "calls"}] = calls_.size();
 }

@@ -18,6 +18,7 @@ class RoutingHistory {
     std::size_t shard = 0;
     /// The deadline, plus the time for which a retrying session may await a resolution.
     TimePoint due_time;
+    bool awaits_resolution = true;
     bool has_run = false;
     /// The latest that the client was told.
     std::optional<Execution> execution{};
@@ -28,7 +29,7 @@ class RoutingHistory {
       : simulation_(simulation), trace_file_(trace_file) {}
 
   /// Returns the call's index, whose decimal digits are its request and its response.
-  std::size_t add_call(std::size_t shard, TimePoint due_time);
+  std::size_t add_call(std::size_t shard, TimePoint due_time, bool awaits_resolution);
   void record_execution(std::size_t call_index, std::size_t shard);
   void record_completion(std::size_t call_index, const CallResult& call_result);
   void record_resolution(std::size_t call_index, const CallResult& call_result);

@@ -141,13 +141,18 @@ class RoutingScenario {
 
   CallId submit_call(const SessionEntry& entry, Duration timeout,
                      std::function<void(const CallResult&)> observer) {
+    // Without on_resolution, a retrying session takes over a call only after its first attempt.
+    const bool awaits_resolution = !entry.is_retrying || ++retrying_call_count_ % 2 == 0;
     const std::size_t index = history_.add_call(
-        entry.shard, simulation_.get_time() + timeout + (entry.is_retrying ? kResolutionTimeout : 0ns));
+        entry.shard, simulation_.get_time() + timeout + (entry.is_retrying ? kResolutionTimeout : 0ns),
+        awaits_resolution);
     history_.write_trace("call {} on session {}", index, &entry - sessions_.data());
     CallOptions options{.timeout = timeout};
-    options.on_resolution = [this, index](const CallResult& result) {
-      history_.record_resolution(index, result);
-    };
+    if (awaits_resolution) {
+      options.on_resolution = [this, index](const CallResult& result) {
+        history_.record_resolution(index, result);
+      };
+    }
     return entry.session.call(kUpdateMethod, as_bytes(std::to_string(index)), options,
                               [this, index, observer = std::move(observer)](const CallResult& result) {
                                 history_.record_completion(index, result);
@@ -287,6 +292,7 @@ class RoutingScenario {
   Random random_;
   const Duration latency_ = random_.draw_duration(10us, 2ms);
   testing::Simulation simulation_;
+  std::size_t retrying_call_count_ = 0;
   RoutingHistory history_;
   std::array<Replica, 2 * kShardCount> replicas_;
   std::array<testing::Node*, 2> clients_{};

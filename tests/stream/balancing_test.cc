@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "stream/stream_fixture.h"
 
 namespace crpc::stream_test {
@@ -37,7 +35,46 @@ TEST(BalancedStreamTest, StaysWithOneServer) {
   EXPECT_EQ(message_counts, (std::vector{30, 0, 0}));
 }
 
-TEST(KnownIssue, StreamOfABalancedSessionSharesItsSlots) {
+TEST(BalancedStreamTest, CallsLeaveTheServerOfAStreamThatIsSilentOrUnlisted) {
+  for (const bool is_silent : {false, true}) {
+    testing::Simulation simulation;
+    std::vector<int> call_counts(2);
+    std::vector<testing::Node*> servers;
+    for (int& count : call_counts) {
+      const auto start_service = [&count](Server& server, Client& /*client*/) {
+        register_stream(server, kStream, [](ServerCall&) { return StreamHandler([](StreamMessage&) {}); });
+        server.register_method(kStream + 1, [&count](ServerCall call) {
+          ++count;
+          call.respond(ByteView());
+        });
+        return nullptr;
+      };
+      servers.push_back(&simulation.add_service(start_service, {.service_name = "log"}));
+    }
+    const MutableServerName name({servers[0]->get_address(), servers[1]->get_address()});
+    const Session session =
+        simulation.add_client({.log = discard_log})
+            .get_endpoint()
+            .open_session(name, {.slot_count = 1,
+                                 .service_name = "log",
+                                 .balancing_policy = BalancingPolicy::kFewestOutstanding});
+    const StreamWriter writer = sync_wait(open_stream(session, kStream));
+    const auto run_calls = [&] {
+      for (int count = 0; count < 20; ++count)
+        session.call(kStream + 1, ByteView(), {}, [](const CallResult&) {});
+      simulation.run_for(100ms);
+    };
+    run_calls();
+    run_calls();
+    EXPECT_GE(call_counts[0], 10);
+    call_counts.assign(2, 0);
+    is_silent ? servers[0]->pause() : name.set_addresses({servers[1]->get_address()});
+    run_calls();
+    EXPECT_EQ(call_counts, (std::vector{0, is_silent ? 19 : 20}));
+  }
+}
+
+TEST(BalancedStreamTest, StreamOfABalancedSessionSharesItsSlots) {
   static constexpr std::uint32_t kSlotCount = 4;
   static constexpr MethodId kHeldMethod = kStream + 1;
   const auto count_excess_slots = [](BalancingPolicy policy) {
@@ -68,7 +105,7 @@ TEST(KnownIssue, StreamOfABalancedSessionSharesItsSlots) {
   };
   ASSERT_EQ(count_excess_slots(BalancingPolicy::kOrdered), 0U);
   const std::uint64_t excess_count = count_excess_slots(BalancingPolicy::kFewestOutstanding);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_count, 0U), "excess_count");
+  EXPECT_EQ(excess_count, 0U);
 }
 
 }  // namespace

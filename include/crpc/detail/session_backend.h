@@ -10,6 +10,7 @@
 namespace crpc::detail {
 
 class RetryBudget;
+class RetryHandler;
 
 /// Which messages of a stream a call carries.
 enum class StreamRole : std::uint8_t {
@@ -32,6 +33,9 @@ struct Submission {
   TimePoint submit_time{};          ///< The start of the timeout. The default is the current time.
   StreamRole stream_role = StreamRole::kNone;
   bool is_retry = false;  ///< An earlier attempt has failed, so another address is preferred.
+  /// Takes over the call unless it is executed. It excludes `on_resolution` and `record_timing`. A backend
+  /// may return the id zero for such a call, and has then not taken its callback.
+  RetryHandler* retry_handler = nullptr;
 };
 
 /// Orders a redirect, by the start of the attempt that it answers, against other choices of a server.

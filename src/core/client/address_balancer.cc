@@ -96,6 +96,13 @@ void AddressBalancer::update_addresses() {
 void AddressBalancer::assign_servers(TimePoint now) {
   std::map<std::uint64_t, std::vector<ClientSession*>> sessions_by_server;
   std::map<std::uint64_t, const Member*> best_members;
+  if (const std::uint64_t incarnation = owner_.peer->server_incarnation; !is_ordered() && incarnation != 0) {
+    if (members_.empty() || members_.front().session != &owner_) members_.insert(members_.begin(), {&owner_});
+    // A stream stays with a server that has left the name, but other calls must not follow it.
+    members_.front().is_listed = std::any_of(members_.begin() + 1, members_.end(), [&](const Member& member) {
+      return member.is_listed && member.session->peer->server_incarnation == incarnation;
+    });
+  }
   for (const Member& member : members_) {
     const Peer& peer = *member.session->peer;
     if (peer.server_incarnation == 0) continue;
@@ -105,7 +112,7 @@ void AddressBalancer::assign_servers(TimePoint now) {
           usage != nullptr && usage->slot_count > 0)
         sessions_by_server[incarnation].push_back(member.session);
     }
-    // The owner is never redundant, because most of its calls bypass the balancer.
+    // The owner is never redundant, because its streams and most of its calls bypass the balancer.
     const Member*& best = best_members[peer.server_incarnation];
     if (best == nullptr ||
         (best->session != &owner_ && get_address_rank(member, now) < get_address_rank(*best, now)))
@@ -151,8 +158,8 @@ AddressBalancer::Rank AddressBalancer::get_rank(const Member& member, TimePoint 
 
 AddressBalancer::Rank AddressBalancer::get_address_rank(const Member& member, TimePoint now) const {
   const Peer& peer = *member.session->peer;
-  // The owner's RouteSelector decides when a silent server is left.
-  if (member.session != &owner_) {
+  // The RouteSelector of an ordered owner decides when a silent server is left.
+  if (!is_ordered_owner(member)) {
     if (!member.is_listed || (is_ordered() && member.address == owner_.peer->routes.get_route().address))
       return Rank::kUnlisted;
     if (peer.health.is_down()) return Rank::kUnavailable;
@@ -202,17 +209,18 @@ ClientSession& AddressBalancer::select_session(bool is_retry, TimePoint now) {
   return session;
 }
 
-// The owner's queue has the calls of streams, which must stay with their server.
 void AddressBalancer::move_queued_calls(const Member& source, TimePoint now) {
-  if (source.session == &owner_ || owner_.is_closed) return;
+  if (is_ordered_owner(source) || owner_.is_closed) return;
   const Rank source_rank = get_rank(source, now);
   for (CallList* queue : {&source.session->large_queue, &source.session->queue}) {
-    while (!queue->empty()) {
+    for (auto next = queue->begin(); next != queue->end();) {
+      DetachedCall& call = *next++;
+      if (call.is_stream_call) continue;
       const Choice choice = choose_member(Purpose::kMove, now);
       if (choice.member == nullptr || choice.rank >= source_rank) return;
       ClientSession& target = *choice.member->session;
       if (target.queued_count >= target.options.max_queued_calls) return;
-      queues_.move_queued_call(queue->front(), target);
+      queues_.move_queued_call(call, target);
       connections_.schedule_peer(*target.peer, now);
     }
   }
@@ -232,7 +240,8 @@ bool AddressBalancer::check_members(TimePoint now) {
   bool has_calls = false;
   bool has_missing_server = false;
   for (Member& member : members_) {
-    if (member.session == &owner_) continue;
+    if (is_ordered_owner(member)) continue;
+    has_calls |= member.session->usage.slot_count + member.session->queued_count > 0;
     move_queued_calls(member, now);
     const Rank rank = get_rank(member, now);
     if (rank != Rank::kSilent && rank != Rank::kUnavailable) continue;

@@ -12,7 +12,7 @@ namespace crpc::detail {
 /// and credits.
 ///
 /// Under BalancingPolicy::kOrdered the owner is the first member, and the others serve only retries and the
-/// calls that avoid a failing server. Otherwise the owner carries only streams.
+/// calls that avoid a failing server. Otherwise the owner becomes a member once a stream has connected it.
 class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
  public:
   /// The longest that a call stays queued for one address while another has a better rank.
@@ -31,7 +31,7 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
   /// Returns the session for a new call.
   ClientSession& select_session(bool is_retry, TimePoint now);
   /// Moves queued calls to better addresses, and connects to every address. Returns true while a member
-  /// other than the owner has calls, and thus needs another check after kCheckInterval.
+  /// has calls that may move, and thus needs another check after kCheckInterval.
   bool check_members(TimePoint now);
   /// The server of `session` is down or has refused a handshake. Moves its queued calls, if possible.
   void handle_unavailable_server(const ClientSession& session);
@@ -53,7 +53,7 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
 
   struct Member {
     ClientSession* session;
-    Address address;
+    Address address{};
     bool is_listed = true;
     /// After a refused handshake, the member is unavailable until then, unless it has a connection.
     TimePoint unavailable_until{};
@@ -67,6 +67,7 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
   };
 
   bool is_ordered() const { return owner_.options.balancing_policy == BalancingPolicy::kOrdered; }
+  bool is_ordered_owner(const Member& member) const { return member.session == &owner_ && is_ordered(); }
   void update_addresses();
   Rank get_address_rank(const Member& member, TimePoint now) const;
   /// As get_address_rank, except that a redundant member gets no call while its server answers.

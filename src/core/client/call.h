@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/intrusive/set.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -11,10 +12,13 @@
 #include "core/transfer/reassembly.h"
 #include "crpc/detail/session_backend.h"
 #include "util/intrusive_list.h"
+#include "util/prefetch.h"
 #include "wire/frames.h"
 
 namespace crpc::detail {
 
+class CallQueues;
+struct Call;
 struct ClientSession;
 
 /// Why a call ends without an answer from the server.
@@ -51,6 +55,28 @@ struct CallExtras {
   bool has_server_timing = false;
 };
 
+/// Takes over the calls of a retrying session whose first attempt is not executed, so that the others need no
+/// state of their own. Until then, it is the `extras` of them all. Only the endpoint's thread uses it.
+class alignas(64) RetryHandler : public CallExtras, public boost::intrusive_ref_counter<RetryHandler> {
+ public:
+  virtual ~RetryHandler() = default;
+  /// These may replace the callback, and the extras, by those of an attempt, which then gets `completion`.
+  virtual void adopt_call(Call& call, const Completion& completion, CallQueues& queues) noexcept = 0;
+  virtual void adopt_refused_call(const Submission& submission, const CallOptions& options, CallId id,
+                                  const Completion& completion, CallCallback& callback) noexcept = 0;
+
+  void prefetch_counts() const { prefetch_for_write(&call_count_, 1); }
+  void add_call() {
+    if (call_count_++ == 0) intrusive_ptr_add_ref(this);
+  }
+  void remove_call() {
+    if (--call_count_ == 0) intrusive_ptr_release(this);
+  }
+
+ private:
+  std::uint32_t call_count_ = 0;
+};
+
 /// The arguments of Session::call. They are borrowed until the submission returns.
 struct NewCall {
   ClientSession& session;
@@ -75,19 +101,23 @@ struct Call {
         request(call.submission.request.data()),
         method(call.submission.method),
         request_bytes(static_cast<std::uint32_t>(call.submission.request.size())),
-        parameter_flags(make_parameter_flags(call.options)),
+        parameter_flags(make_parameter_flags(call)),
+        is_stream_call(call.submission.stream_role != StreamRole::kNone),
+        has_retry_handler(call.submission.retry_handler != nullptr),
         priority(call.options.priority),
         is_oldest_stream_chunk(call.submission.stream_role == StreamRole::kOldestChunk),
         waits_for_ready(call.options.wait_for_ready),
         extras(call_extras),
         callback(std::move(call.callback)) {}
 
-  static std::uint16_t make_parameter_flags(const CallOptions& options) {
+  static std::uint16_t make_parameter_flags(const NewCall& call) {
+    const CallOptions& options = call.options;
     const std::size_t metadata_bytes = options.metadata.get_bytes().size();
     return static_cast<std::uint16_t>(
         (options.record_timing ? CallParameters::kTimingFlag : 0) |
         (metadata_bytes > 0 ? CallParameters::kMetadataFlag | (metadata_bytes << 1) : 0) |
-        (options.on_resolution ? 0 : CallParameters::kDiscardFlag));
+        (options.on_resolution || call.submission.retry_handler != nullptr ? 0
+                                                                           : CallParameters::kDiscardFlag));
   }
 
   std::uint16_t get_metadata_bytes() const { return parameter_flags % CallParameters::kMetadataFlag >> 1; }
@@ -108,7 +138,11 @@ struct Call {
   }
   bool is_cancelled_in_handler() const { return is_completed && state == CallState::kPending; }
   bool is_transferring() const { return state == CallState::kPushing || state == CallState::kPulling; }
-  bool awaits_resolution() const { return extras != nullptr && extras->on_resolution; }
+  bool awaits_resolution() const { return extras != nullptr && (has_retry_handler || extras->on_resolution); }
+  RetryHandler& take_retry_handler() {
+    has_retry_handler = false;
+    return static_cast<RetryHandler&>(*std::exchange(extras, nullptr));
+  }
   bool is_timed() const { return (parameter_flags & CallParameters::kTimingFlag) != 0; }
   /// Requires is_timed. The call has waited for batching or pacing until `paced_time`.
   void record_transmission(TimePoint paced_time, TimePoint now) const {
@@ -133,7 +167,12 @@ struct Call {
   std::uint32_t request_bytes = 0;
   /// The flags of CallParameters::budget, with the size of the metadata in the bits between them.
   std::uint16_t parameter_flags = 0;
-  CallState state = CallState::kQueued;
+  CallState state : 4 = CallState::kQueued;
+  bool is_stream_call : 1 = false;
+  /// `extras` is a RetryHandler, for which the call keeps its request and metadata until report_outcome.
+  bool has_retry_handler : 1 = false;
+  /// `request` points into a block of a CallWindow.
+  bool is_in_block : 1 = false;
   Priority priority : 2 = Priority::kNormal;
   bool is_transmitted : 1 = false;
   /// The callback has run. The call stays until the server resolves it.
@@ -197,7 +236,7 @@ struct DetachedCall : Call,
                       ListHook<DeadlineTag>,
                       SetHook<DeadlineTag>,
                       SetHook<SequenceTag> {
-  explicit DetachedCall(Call&& call) : Call(std::move(call)) {}
+  explicit DetachedCall(Call&& call) : Call(std::move(call)) { is_in_block = false; }
 
   /// True while the call waits for a handler that has deferred it.
   bool is_deferred() const {

@@ -63,8 +63,9 @@ DetachedCall& CallExchange::detach_call(std::uint64_t sequence, bool keeps_reque
   CRPC_ASSERT(record.state == CallState::kRequested);
   record.state = CallState::kDetached;
   const ByteView metadata = get_block_metadata(record);
-  DetachedCall& call = keeps_request || has_resolver() ? queues_.detach_request(std::move(record), metadata)
-                                                       : queues_.detach_call(std::move(record));
+  DetachedCall& call = keeps_request || needs_request(record)
+                           ? queues_.detach_request(std::move(record), metadata)
+                           : queues_.detach_call(std::move(record));
   call.state = CallState::kRequested;
   call.sequence = sequence;
   insert_call(calls_.detached_calls, call);
@@ -75,7 +76,7 @@ DetachedCall& CallExchange::detach_call(std::uint64_t sequence, bool keeps_reque
 void CallExchange::set_state(DetachedCall& call, CallState state) {
   if (call.state == CallState::kPending) poller_.remove_call();
   transfers_.stop_transfer(call);
-  if (state > CallState::kPushing && !has_resolver()) call.message = {};
+  if (state > CallState::kPushing && !needs_request(call)) call.message = {};
   const bool was_deferred = call.is_deferred();
   const bool had_added_slot = call.adds_slot();
   call.state = state;
@@ -121,6 +122,7 @@ DetachedCall& CallExchange::split_call(DetachedCall& call) {
   moved_call.has_copy_credit = false;
   call.is_completed = true;
   call.extras = nullptr;
+  call.has_retry_handler = false;
   ++call.session->reference_count;
   return moved_call;
 }

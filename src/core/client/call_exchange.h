@@ -266,6 +266,7 @@ class CallExchange {
   void set_state(DetachedCall& call, CallState state);
   /// True if the resolver is to continue `call` where this connection cannot.
   bool is_resolvable(const Call& call) const { return resolver_ != nullptr && !call.session->is_pinned; }
+  bool needs_request(const Call& call) const { return has_resolver() || call.has_retry_handler; }
   /// Moves the request and the callbacks of `call` to the result, which holds no slot. `call` remains as a
   /// completed one, because its byte ranges in flight still hold credits.
   DetachedCall& split_call(DetachedCall& call);

@@ -150,7 +150,7 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
     if (connection != nullptr)
       call = connection->try_submit_call({session, id, submit_time, submission, options, callback});
   } catch (const std::bad_alloc&) {
-    refuse_call(submission.method, std::move(callback), kAllocationFailed);
+    refuse_call({session, id, submit_time, submission, options, callback}, kAllocationFailed);
     return id;
   }
   if (call == nullptr) [[unlikely]] {
@@ -174,8 +174,8 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
     explain_missing_address(peer, error);
     if (peer.statistics) peer.statistics->count_refusal(now);
     if (down_server_calls_.size() >= context_.options.limits.max_queued_calls)
-      return refuse_call(submission.method, std::move(call.callback), error);
-    down_server_calls_.push_back(record_refusal(submission.method, std::move(call.callback), error));
+      return refuse_call(call, error);
+    down_server_calls_.push_back(record_refusal(call, error));
     down_server_refusal_time_ = std::min({down_server_refusal_time_, now + kDownServerRefusalDelay,
                                           compute_deadline(call.options, call.submit_time)});
     return;
@@ -191,26 +191,27 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
   const bool is_from_ring = submission.submit_time != TimePoint{};
   if (const auto error = is_from_ring ? check_limits(call.session, request_bytes, 1)
                                       : check_admission(call.session, request_bytes))
-    return refuse_call(submission.method, std::move(call.callback), *error);
+    return refuse_call(call, *error);
   // A small call behind another one changes nothing for the connection.
   const bool is_behind = submission.request.size() <= kMaxSmallMessageBytes && !call.session.queue.empty();
   try {
     queues_.enqueue_call(queues_.make_detached_call(call), false);
   } catch (const std::bad_alloc&) {
-    return refuse_call(submission.method, std::move(call.callback), kAllocationFailed);
+    return refuse_call(call, kAllocationFailed);
   }
   if (queues_.has_backlog())
     queues_.set_exemption_share(*call.session.peer, is_answering(*call.session.peer));
   if (!is_due && !is_behind) connections_.schedule_peer(*call.session.peer, now);
 }
 
-ClientEngine::RefusedCall ClientEngine::record_refusal(MethodId method, CallCallback&& callback,
-                                                       const CallError& error) {
-  queues_.count_call(method, error.status);
+ClientEngine::RefusedCall ClientEngine::record_refusal(const NewCall& call, const CallError& error) {
+  queues_.count_call(call.submission.method, error.status);
   ++context_.statistics.calls_failed;
-  return {std::move(callback),
-          {.status = error.status, .execution = Execution::kNotExecuted, .error = error.text},
-          error.message != nullptr ? *error.message : std::string()};
+  const Completion completion{
+      .status = error.status, .execution = Execution::kNotExecuted, .error = error.text};
+  if (RetryHandler* handler = call.submission.retry_handler)
+    handler->adopt_refused_call(call.submission, call.options, call.id, completion, call.callback);
+  return {std::move(call.callback), completion, error.message != nullptr ? *error.message : std::string()};
 }
 
 void ClientEngine::release_down_server_calls() {
@@ -221,8 +222,8 @@ void ClientEngine::release_down_server_calls() {
 
 // A callback that answers a refusal with another call would recurse without bound, so a nested refusal
 // waits for the next poll.
-void ClientEngine::refuse_call(MethodId method, CallCallback&& callback, const CallError& error) {
-  RefusedCall refused_call = record_refusal(method, std::move(callback), error);
+void ClientEngine::refuse_call(const NewCall& call, const CallError& error) {
+  RefusedCall refused_call = record_refusal(call, error);
   if (is_delivering_refusal_) {
     refused_calls_.push_back(std::move(refused_call));
   } else {

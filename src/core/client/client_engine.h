@@ -78,10 +78,10 @@ class ClientEngine {
   /// If the endpoint's queue has no room for these calls, reduces the server that had the whole queue to its
   /// share.
   void reclaim_queue_space(const ClientSession& session, std::size_t request_bytes, std::size_t call_count);
-  RefusedCall record_refusal(MethodId method, CallCallback&& callback, const CallError& error);
+  RefusedCall record_refusal(const NewCall& call, const CallError& error);
   /// Makes run_commands complete `down_server_calls_`.
   void release_down_server_calls();
-  void refuse_call(MethodId method, CallCallback&& callback, const CallError& error);
+  void refuse_call(const NewCall& call, const CallError& error);
   void deliver_refusal(RefusedCall& refused_call);
   /// Makes run_commands complete the call `id` of `session`, or all its calls if the session is closed.
   void schedule_abandonment(ClientSession& session, CallId id);

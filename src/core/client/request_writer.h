@@ -27,6 +27,7 @@ class RequestWriter {
     auto* payload = reinterpret_cast<std::byte*>(entry + 1);
     const ByteView request = call.get_request();
     call.request = payload;
+    call.is_in_block = true;
     call.state = CallState::kUnsent;
     if (unsent_count_++ == 0) first_unsent_time_ = call.submit_time;
     unsent_bytes_ += sizeof(RequestEntry) + payload_bytes;

@@ -123,8 +123,8 @@ void RetainedCalls::fail_calls(const CallError& error, TimePoint now) {
 void RetainedCalls::abandon_call(DetachedCall& call, const CallError& error, TimePoint now) {
   const Completion completion = describe_error(call, error);
   if (!call.is_transmitted || !call.awaits_resolution()) return end_call(call, completion, now);
+  report_outcome(call, completion, false, now);  // A RetryHandler copies the request.
   call.message = {};
-  report_outcome(call, completion, false, now);
 }
 
 void RetainedCalls::report_outcome(DetachedCall& call, const Completion& completion, bool is_final,
