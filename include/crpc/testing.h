@@ -162,9 +162,10 @@ struct NetworkStatistics {
 struct SimulationOptions {
   /// Seeds faults, incarnations, nonces and the shared key.
   std::uint64_t seed = 1;
-  /// Promises that a handler or callback uses only its own endpoint, which makes a step independent of
-  /// the number of nodes. Off by default because work given to another endpoint would be noticed late;
-  /// turn it on above about 50 nodes (journal/simulation.md).
+  /// Promises that a handler or callback uses only its own endpoint, or in add_service only its own
+  /// process, which makes a step independent of the number of nodes. Off by default because work given to
+  /// another endpoint would be noticed late; turn it on above about 50 nodes, or for many seeds of a
+  /// replicated service (journal/simulation.md, journal/simulator-speed.md).
   bool isolated_endpoints = false;
 };
 

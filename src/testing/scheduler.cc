@@ -5,22 +5,43 @@
 
 namespace crpc::detail {
 
-Scheduler::Actor::Actor(Scheduler& scheduler)
-    : owner_(scheduler), position_(scheduler.actors_by_due_time_.emplace(TimePoint::max(), this)) {
+Scheduler::Actor::Actor(Scheduler& scheduler, ActorGroup& group) : owner_(scheduler), group_(group) {
   owner_.actors_.push_back(this);
+  group_.actors.push_back(this);
 }
 
-Scheduler::Actor::~Actor() {
-  owner_.actors_by_due_time_.erase(position_);
+Scheduler::Actor::~Actor() { retire_actor(); }
+
+void Scheduler::Actor::retire_actor() {
+  set_due_time(TimePoint::max());
   std::erase(owner_.actors_, this);
+  std::erase(group_.actors, this);
 }
 
-void Scheduler::Actor::set_due_time(TimePoint time) {
-  // An actor that is already due keeps its turn.
-  if (std::max(time, owner_.now_) == std::max(get_due_time(), owner_.now_)) return;
-  auto entry = owner_.actors_by_due_time_.extract(position_);
-  entry.key() = std::max(time, owner_.now_);
-  position_ = owner_.actors_by_due_time_.insert(std::move(entry));
+void Scheduler::move_actor(Actor& actor, TimePoint due_time) {
+  if (std::exchange(actor.due_time_, due_time) == TimePoint::max()) {
+    actor.heap_index_ = actor_heap_.size();
+    actor_heap_.emplace_back();
+  }
+  if (due_time != TimePoint::max())
+    return replace_heap_entry(actor.heap_index_, {due_time, next_sequence_++, &actor});
+  const DueActor last = actor_heap_.back();
+  actor_heap_.pop_back();
+  if (last.actor != &actor) replace_heap_entry(actor.heap_index_, last);
+}
+
+void Scheduler::replace_heap_entry(std::size_t index, const DueActor& entry) {
+  const auto store_entry = [&](const DueActor& stored) {
+    actor_heap_[index] = stored;
+    return std::exchange(stored.actor->heap_index_, index);
+  };
+  while (index > 0 && entry < actor_heap_[(index - 1) / 2]) index = store_entry(actor_heap_[(index - 1) / 2]);
+  for (std::size_t child = 2 * index + 1; child < actor_heap_.size(); child = 2 * index + 1) {
+    if (child + 1 < actor_heap_.size() && actor_heap_[child + 1] < actor_heap_[child]) ++child;
+    if (entry < actor_heap_[child]) break;
+    index = store_entry(actor_heap_[child]);
+  }
+  store_entry(entry);
 }
 
 void Scheduler::schedule_task(TimePoint time, std::function<void()> task) {
@@ -34,11 +55,14 @@ void Scheduler::discard_tasks() {
 }
 
 bool Scheduler::run_step(TimePoint limit) {
+  const ActorGroup* const stale_group = std::exchange(stale_group_, nullptr);
   if (std::exchange(are_due_times_stale_, false)) {
     for (Actor* actor : actors_) actor->update_due_time();
+  } else if (stale_group != nullptr) {
+    for (Actor* actor : stale_group->actors) actor->update_due_time();
   }
   const TimePoint task_time = task_heap_.empty() ? TimePoint::max() : task_heap_.front().time;
-  const TimePoint actor_time = actors_.empty() ? TimePoint::max() : actors_by_due_time_.begin()->first;
+  const TimePoint actor_time = actor_heap_.empty() ? TimePoint::max() : actor_heap_.front().time;
   const TimePoint next_time = std::min(task_time, actor_time);
   if (next_time > limit || next_time == TimePoint::max()) {
     if (limit != TimePoint::max()) now_ = std::max(now_, limit);
@@ -51,9 +75,11 @@ bool Scheduler::run_step(TimePoint limit) {
     task_heap_.pop_back();
     function();
   } else {
+    Actor& actor = *actor_heap_.front().actor;
     if (!isolated_actors_) invalidate_due_times();
+    if (is_updated_alone(actor.group_)) stale_group_ = &actor.group_;
     const ScopedFlag inside(is_inside_actor_);
-    actors_by_due_time_.begin()->second->run_step();
+    actor.run_step();
   }
   return true;
 }

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <vector>
 
 #include "crpc/types.h"
@@ -25,9 +25,18 @@ class ScopedFlag {
 /// A discrete-event scheduler: virtual time, one-time tasks, and actors that report when they are due.
 class Scheduler {
  public:
+  class Actor;
+
+  /// The actors of one node.
+  struct ActorGroup {
+    std::vector<Actor*> actors;
+    /// A step of one of them may change the due times of the others, also with isolated actors.
+    bool shares_work = false;
+  };
+
   class Actor {
    public:
-    explicit Actor(Scheduler& scheduler);
+    Actor(Scheduler& scheduler, ActorGroup& group);
     Actor(const Actor&) = delete;
     Actor& operator=(const Actor&) = delete;
     virtual ~Actor();
@@ -37,15 +46,25 @@ class Scheduler {
     virtual void run_step() = 0;
 
    protected:
-    TimePoint get_due_time() const { return position_->first; }
-    void set_due_time(TimePoint time);
+    void set_due_time(TimePoint time) {
+      // An actor that is already due keeps its turn.
+      time = std::max(time, owner_.now_);
+      if (time != std::max(due_time_, owner_.now_)) owner_.move_actor(*this, time);
+    }
+    /// The actor is never due again, and gets no further update_due_time from the scheduler.
+    void retire_actor();
 
    private:
+    friend class Scheduler;
+
     Scheduler& owner_;
-    std::multimap<TimePoint, Actor*>::iterator position_;
+    ActorGroup& group_;
+    TimePoint due_time_ = TimePoint::max();
+    std::size_t heap_index_ = 0;  ///< Valid while `due_time_` is finite.
   };
 
-  /// With `isolated_actors`, a step of one actor is assumed not to change the due time of another.
+  /// With `isolated_actors`, a step of one actor is assumed to change only its own due time, or
+  /// those of its group if that shares work.
   explicit Scheduler(bool isolated_actors) : isolated_actors_(isolated_actors) {}
 
   TimePoint get_time() const { return now_; }
@@ -57,7 +76,8 @@ class Scheduler {
 
   /// Runs the earliest task or actor. If none is due by `limit`, advances to `limit` and returns false.
   bool run_step(TimePoint limit);
-  bool has_isolated_actors() const { return isolated_actors_; }
+  /// True if the due times of all actors of `group` are updated after each step of one, and no others.
+  bool is_updated_alone(const ActorGroup& group) const { return isolated_actors_ && group.shares_work; }
   bool is_inside_actor() const { return is_inside_actor_; }
 
  private:
@@ -71,14 +91,31 @@ class Scheduler {
     }
   };
 
+  /// Actors of equal time run in the order in which they got that time.
+  struct DueActor {
+    TimePoint time;
+    std::uint64_t sequence = 0;
+    Actor* actor = nullptr;
+
+    bool operator<(const DueActor& other) const {
+      return time != other.time ? time < other.time : sequence < other.sequence;
+    }
+  };
+
+  void move_actor(Actor& actor, TimePoint due_time);
+  /// Overwrites the element of `actor_heap_` at `index` with `entry`, and restores the heap's order.
+  void replace_heap_entry(std::size_t index, const DueActor& entry);
+
   bool isolated_actors_;
   bool are_due_times_stale_ = false;
+  const ActorGroup* stale_group_ = nullptr;
   bool is_inside_actor_ = false;
   TimePoint now_{std::chrono::hours(1)};
   std::uint64_t next_sequence_ = 0;
   std::vector<Task> task_heap_;
   std::vector<Actor*> actors_;
-  std::multimap<TimePoint, Actor*> actors_by_due_time_;
+  /// A binary min-heap of the actors with a finite due time.
+  std::vector<DueActor> actor_heap_;
 };
 
 }  // namespace crpc::detail

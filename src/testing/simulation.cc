@@ -67,8 +67,6 @@ Node& Simulation::add_client(const NodeOptions& options, StartCallback on_start)
 
 Node& Simulation::add_service(ServiceCallback on_start, const ServerOptions& server_options,
                               const ClientOptions& client_options, const HardwareOptions& hardware) {
-  if (state_->scheduler.has_isolated_actors())
-    throw Error("add_service needs SimulationOptions::isolated_endpoints to be false");
   const auto select_credentials = [this](const Credentials& credentials) {
     return credentials.is_insecure() || !credentials.get_keys().empty() ? credentials : state_->shared_key;
   };

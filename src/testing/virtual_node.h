@@ -45,11 +45,14 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
   void drop_next_reply() override { ++state_.replies_to_drop; }
   void set_ingress_rate(double bits_per_second) override;
 
-  const NodeState& get_state() const { return state_; }
+  NodeState& get_state() { return state_; }
   /// Adds an endpoint that does not listen to the current incarnation. At most once per incarnation.
   Endpoint& add_client_endpoint(const EndpointOptions& options);
   /// Ends `process` with the current incarnation, and destroys it with the node.
-  void attach_process(std::shared_ptr<VirtualProcess> process) { processes_.push_back(std::move(process)); }
+  void attach_process(std::shared_ptr<VirtualProcess> process) {
+    state_.actor_group.shares_work = true;
+    processes_.push_back(std::move(process));
+  }
 
   void rebind_ports() override;
 

@@ -33,7 +33,7 @@ class VirtualThread::SocketTransport final : public Transport {
 VirtualThread::VirtualThread(VirtualNetwork& network, NodeState& node, const Address& address,
                              const EndpointOptions& options, Environment environment,
                              VirtualSocketPool* sockets)
-    : Actor(network.get_scheduler()),
+    : Actor(network.get_scheduler(), node.actor_group),
       network_(network),
       scheduler_(network.get_scheduler()),
       node_(node),
@@ -64,7 +64,7 @@ void VirtualThread::terminate(bool mute) {
   if (std::exchange(is_terminated_, true)) return;
   for (const auto& entry : network_ports_) unbind_port(entry.second);
   receive_queue_.discard_batches();
-  set_due_time(TimePoint::max());
+  retire_actor();
 }
 
 std::uint16_t VirtualThread::bind_ephemeral_port() {
@@ -114,14 +114,14 @@ void VirtualThread::run_step() {
     busy_until_ = get_cpu_time() + node_.hardware.cpu_per_poll;
     endpoint_->poll();
   }
-  finish_work();
+  finish_work(/*updates_pool=*/!scheduler_.is_updated_alone(node_.actor_group));
 }
 
-void VirtualThread::finish_work() {
+void VirtualThread::finish_work(bool updates_pool) {
   if (sockets_ == nullptr || is_terminated_) return update_due_time();
   // A poll that follows at once continues the round.
   pool_thread_->record_wait(get_time() + node_.hardware.cpu_per_poll);
-  sockets_->update_due_times();
+  if (updates_pool) sockets_->update_due_times();
 }
 
 // The caller polls this endpoint itself, so the scheduler runs everything else until it has work.

@@ -22,6 +22,7 @@ struct NodeState {
   std::size_t replies_to_drop = 0;
   std::size_t opened_port_count = 0;
   std::set<std::uint16_t> ephemeral_ports;
+  Scheduler::ActorGroup actor_group{};
 };
 
 /// One endpoint with its virtual socket, clock and CPU.
@@ -55,8 +56,9 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   bool enqueue_batch(VirtualBatch& batch) override;
   TimePoint get_time() const override { return get_cpu_time() + node_.clock_offset; }
   void consume_cpu_time(Duration duration) { busy_until_ = get_cpu_time() + duration; }
-  /// Call it after a poll, and after CPU time was consumed outside of one.
-  void finish_work();
+  /// Call it after a poll, and after CPU time was consumed outside of one. Without `updates_pool`, the
+  /// scheduler is about to update the due times of the pool's threads.
+  void finish_work(bool updates_pool = true);
   void send_batches(std::span<const OutgoingBatch> batches);
 
  private:

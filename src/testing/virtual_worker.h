@@ -14,8 +14,12 @@ namespace crpc::detail {
 /// the simulation's thread waits for it, which keeps the run deterministic.
 class VirtualWorker final : public Scheduler::Actor, private VirtualWaiter {
  public:
-  VirtualWorker(Scheduler& scheduler, const NodeState& node, WorkerPool& pool, std::size_t worker_index)
-      : Actor(scheduler), scheduler_(scheduler), node_(node), pool_(pool), worker_index_(worker_index) {}
+  VirtualWorker(Scheduler& scheduler, NodeState& node, WorkerPool& pool, std::size_t worker_index)
+      : Actor(scheduler, node.actor_group),
+        scheduler_(scheduler),
+        node_(node),
+        pool_(pool),
+        worker_index_(worker_index) {}
   /// Runs a blocked handler to its end.
   ~VirtualWorker() override;
 

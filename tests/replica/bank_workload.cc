@@ -35,10 +35,10 @@ Header read_header(ByteView bytes) {
 }
 
 bool has_intact_padding(ByteView bytes, std::size_t header_bytes, std::uint64_t call_id) {
-  for (std::size_t offset = header_bytes; offset < bytes.size(); ++offset) {
-    if (bytes[offset] != compute_padding_byte(call_id, offset)) return false;
-  }
-  return true;
+  std::byte difference{};  // Without an early exit, the loop can be vectorized.
+  for (std::size_t offset = header_bytes; offset < bytes.size(); ++offset)
+    difference |= bytes[offset] ^ compute_padding_byte(call_id, offset);
+  return difference == std::byte{};
 }
 
 BankRequest decode_bank_request(ByteView bytes) {

@@ -21,8 +21,10 @@ constexpr Duration kClientRecoveryTime = milliseconds(100);
 
 class ReplicationScenario {
  public:
-  ReplicationScenario(std::uint64_t seed, std::FILE* trace)
-      : trace_(trace), generator_(seed), simulation_({.seed = seed}) {}
+  ReplicationScenario(std::uint64_t seed, std::FILE* trace, bool isolated_endpoints)
+      : trace_(trace),
+        generator_(seed),
+        simulation_({.seed = seed, .isolated_endpoints = isolated_endpoints}) {}
 
   simulation::SeedResult run_scenario() {
     const crpc::testing::LinkOptions link = draw_link();
@@ -175,5 +177,9 @@ class ReplicationScenario {
 }  // namespace crpc::replication::test
 
 crpc::simulation::SeedResult crpc::simulation::run_replication_seed(std::uint64_t seed, std::FILE* trace) {
-  return replication::test::ReplicationScenario(seed, trace).run_scenario();
+  return replication::test::ReplicationScenario(seed, trace, /*isolated_endpoints=*/true).run_scenario();
+}
+
+crpc::simulation::SeedResult crpc::simulation::run_replication_seed_without_isolation(std::uint64_t seed) {
+  return replication::test::ReplicationScenario(seed, nullptr, /*isolated_endpoints=*/false).run_scenario();
 }

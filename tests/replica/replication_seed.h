@@ -7,5 +7,7 @@ namespace crpc::simulation {
 /// As run_seed, for replicated shards and their sharded sessions. The trace has the faults and the replicas'
 /// changes of status.
 SeedResult run_replication_seed(std::uint64_t seed, std::FILE* trace = nullptr);
+/// The same without SimulationOptions::isolated_endpoints, which must make no difference but in speed.
+SeedResult run_replication_seed_without_isolation(std::uint64_t seed);
 
 }  // namespace crpc::simulation

@@ -22,5 +22,10 @@ TEST(ReplicationSeedReplayTest, SameSeedGivesTheSameDatagrams) {
     EXPECT_EQ(run_replication_seed(seed).digest, run_replication_seed(seed).digest) << seed;
 }
 
+TEST(ReplicationSeedReplayTest, IsolationOfProcessesChangesNoDatagram) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed)
+    EXPECT_EQ(run_replication_seed(seed).digest, run_replication_seed_without_isolation(seed).digest) << seed;
+}
+
 }  // namespace
 }  // namespace crpc::simulation
