@@ -12,6 +12,12 @@ namespace {
 
 std::atomic<bool> has_stop_signal = false;
 
+/// Returns the exit status.
+int print_result(const nlohmann::json& result) {
+  fmt::print("{}\n", result.dump());
+  return result["wrong_responses"] == 0 ? 0 : 1;
+}
+
 }  // namespace
 
 void print_listening(std::string_view address) {
@@ -20,6 +26,32 @@ void print_listening(std::string_view address) {
 }
 
 bool is_stop_requested() { return has_stop_signal.load(std::memory_order_relaxed); }
+
+int run_replicated_peer_program(
+    const std::string& description,
+    const std::function<nlohmann::json(const ledger::LoadOptions&, const std::vector<std::string>&)>&
+        run_load,
+    int argc, char** argv) {
+  CLI::App app(description);
+  app.require_subcommand(1);
+  ledger::LoadOptions options;
+  CLI::App& load = *app.add_subcommand("load", "Issue and verify calls, then print the results as JSON");
+  ledger::add_load_flags(load, options);
+  load.get_option("--servers")->description("The addresses of all replicas");
+  try {
+    CLI11_PARSE(app, argc, argv);
+    std::signal(SIGPIPE, SIG_IGN);
+    ledger::finalize_options(options);
+    if (options.bulk_depth > 0 || options.bulk_rate > 0)
+      throw crpc::Error("this system has no bulk calls: omit the --bulk flags");
+    const std::vector<std::string> replicas = options.servers;
+    options.servers.resize(1);  // The replicas are one shard.
+    return print_result(run_load(options, replicas));
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return 1;
+  }
+}
 
 int run_peer_program(const PeerProgram& program, int argc, char** argv) {
   CLI::App app(program.description);
@@ -50,9 +82,7 @@ int run_peer_program(const PeerProgram& program, int argc, char** argv) {
       return 0;
     }
     ledger::finalize_options(load_options);
-    const nlohmann::json result = run_load_threads(load_options, program.create_client);
-    fmt::print("{}\n", result.dump());
-    return result["wrong_responses"] == 0 ? 0 : 1;
+    return print_result(run_load_threads(load_options, program.create_client));
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
     return 1;

@@ -31,6 +31,14 @@ void print_listening(std::string_view address);
 /// Returns whether a server has received SIGTERM or SIGINT.
 bool is_stop_requested();
 
+/// A program with only the `load` command, for a replicated system that has its own servers. `run_load` gets
+/// the addresses of all replicas, and returns the result. The exit status is that of run_peer_program.
+int run_replicated_peer_program(
+    const std::string& description,
+    const std::function<nlohmann::json(const ledger::LoadOptions&, const std::vector<std::string>&)>&
+        run_load,
+    int argc, char** argv);
+
 /// Returns the exit status, which is nonzero after bad input, a system error or a wrong response.
 int run_peer_program(const PeerProgram& program, int argc, char** argv);
 

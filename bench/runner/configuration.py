@@ -19,6 +19,8 @@ class Program(Enum):
     ECHO = "bench-udp-echo"
     TCP = "bench-tcp-ledger"
     GRPC = "bench-grpc-ledger"
+    REDIS = "bench-redis-ledger"
+    ETCD = "bench-etcd-ledger"
 
 
 @dataclass(frozen=True)

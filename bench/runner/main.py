@@ -131,7 +131,7 @@ def parse_arguments() -> argparse.Namespace:
         default=[],
         help="calls/s per server thread for the cases that judge the SLO at one rate; may be repeated",
     )
-    parser.add_argument("--peers", action="store_true", help="also measure TCP, TLS and gRPC")
+    parser.add_argument("--peers", action="store_true", help="also measure TCP, TLS, gRPC, Redis and etcd")
     parser.add_argument("--no-busy-poll", action="store_true", help="run crpc without busy polling")
     parser.add_argument("--insecure", action="store_true", help="run crpc without encryption")
     parser.add_argument("--json", type=Path, metavar="FILE", help="write every run's metrics to FILE")

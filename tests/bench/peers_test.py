@@ -3,15 +3,21 @@
 import json
 import os
 import secrets
+import shutil
 import socket
 import subprocess
 import tempfile
 import unittest
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+from runner.etcd import EtcdCluster
+from runner.redis import RedisCluster
+
 BIN_DIRECTORY = Path(os.environ["CRPC_BIN_DIRECTORY"])
 ECHO, TCP, GRPC = (BIN_DIRECTORY / f"bench-{name}" for name in ("udp-echo", "tcp-ledger", "grpc-ledger"))
+REDIS, ETCD = (BIN_DIRECTORY / f"bench-{name}-ledger" for name in ("redis", "etcd"))
 BULK_FLAGS = "--bulk-request-bytes 65536-4194304 --bulk-response-bytes 65536-4194304"
 TIMEOUT_SECONDS = 120
 
@@ -123,6 +129,27 @@ class PeersTest(unittest.TestCase):
     @unittest.skipUnless(GRPC.exists(), "bench-grpc-ledger is not built")
     def test_grpc_serves_small_and_bulk_calls(self) -> None:
         self.run_peer(GRPC, f"--endpoints 2 --depth 300 {BULK_FLAGS}", "--threads 2")
+
+    def run_replicated_peer(self, program: Path, cluster_type: type[RedisCluster | EtcdCluster]) -> None:
+        """The ports are fixed, so the members get random loopback addresses."""
+        prefix = f"127.{secrets.randbelow(100) + 100}.{secrets.randbelow(256)}"
+        with tempfile.TemporaryDirectory() as directory, ExitStack() as processes:
+            cluster = cluster_type(Path(directory), [f"{prefix}.{index}" for index in (1, 2, 3)], 5000)
+            cluster.start_members(processes, [sorted(os.sched_getaffinity(0))] * 3)
+            flags = "--accounts 100 --seconds 0.2 --timeout-ms 60000 --endpoints 2 --depth 50"
+            result = self.read_result(
+                self.start_program(program, f"load --servers {cluster.format_addresses()} {flags}")
+            )
+        self.assertGreaterEqual(result["ok"], 100)
+        self.assertEqual((result["ok"], result["wrong_accounts"]), (result["issued"], 0))
+
+    @unittest.skipUnless(REDIS.exists() and shutil.which("redis-server"), "Redis or its client is missing")
+    def test_redis_confirms_and_keeps_every_update(self) -> None:
+        self.run_replicated_peer(REDIS, RedisCluster)
+
+    @unittest.skipUnless(ETCD.exists(), "bench-etcd-ledger is not built")
+    def test_etcd_confirms_and_keeps_every_update(self) -> None:
+        self.run_replicated_peer(ETCD, EtcdCluster)
 
 
 if __name__ == "__main__":

@@ -25,12 +25,14 @@ from . import (
     rebuild,
     recovery,
     replicated,
+    replicated_peers,
     server,
     sessions,
     sparse,
     stream,
     takeover,
     uncongested,
+    zone,
 )
 
 SCENARIOS: dict[str, Mapping[str, Callable[[Benchmark], Table]]] = {
@@ -62,5 +64,7 @@ SCENARIOS: dict[str, Mapping[str, Callable[[Benchmark], Table]]] = {
         replicated,
         takeover,
         rebuild,
+        replicated_peers,
+        zone,
     )
 }
