@@ -82,11 +82,15 @@ void VirtualNode::start() {
   for (std::size_t index = 0; on_start_ && index < threads_.size(); ++index) on_start_(get_endpoint(index));
 }
 
-Endpoint& VirtualNode::add_client_endpoint(const EndpointOptions& options) {
-  Address address = address_;
-  --address.port;
-  return threads_.emplace_back(std::make_unique<VirtualThread>(network_, state_, address, options))
-      ->get_endpoint();
+Endpoint& VirtualNode::add_client_endpoint(EndpointOptions options) {
+  const Address address = get_client_address();
+  if (client_service_name_) {
+    options.listen = address.to_string();
+    options.service_name = *client_service_name_;
+  }
+  threads_.push_back(std::make_unique<VirtualThread>(network_, state_, address, options));
+  if (client_service_name_) network_.bind_socket(address, *threads_.back());
+  return threads_.back()->get_endpoint();
 }
 
 bool VirtualNode::enqueue_batch(VirtualBatch& batch) {
@@ -100,6 +104,7 @@ void VirtualNode::rebind_ports() {
 
 void VirtualNode::terminate_threads(bool mute) {
   if (!endpoint_options_.listen.empty()) network_.unbind_socket(address_);
+  if (client_service_name_) network_.unbind_socket(get_client_address());
   if (!socket_pools_.empty()) socket_pools_.back().discard_batches();
   if (released_process_count_ < processes_.size()) processes_[released_process_count_++]->release_endpoints();
   for (auto& thread : std::exchange(threads_, {})) {

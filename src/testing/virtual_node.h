@@ -46,8 +46,10 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
   void set_ingress_rate(double bits_per_second) override;
 
   NodeState& get_state() { return state_; }
-  /// Adds an endpoint that does not listen to the current incarnation. At most once per incarnation.
-  Endpoint& add_client_endpoint(const EndpointOptions& options);
+  /// Adds the endpoint of a Client to the current incarnation. At most once per incarnation.
+  Endpoint& add_client_endpoint(EndpointOptions options);
+  /// Makes that endpoint listen in later incarnations, as a replica's log thread does.
+  void set_client_service_name(const ServiceName& name) { client_service_name_ = name; }
   /// Ends `process` with the current incarnation, and destroys it with the node.
   void attach_process(std::shared_ptr<VirtualProcess> process) {
     state_.actor_group.shares_work = true;
@@ -59,6 +61,11 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
  private:
   /// Takes the datagrams for a server's port.
   bool enqueue_batch(VirtualBatch& batch) override;
+  Address get_client_address() const {
+    Address address = address_;
+    --address.port;
+    return address;
+  }
   void set_paused(bool is_paused);
   void terminate_threads(bool mute);
   /// Destroys the endpoints of earlier incarnations that are not on the call stack.
@@ -68,6 +75,7 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
   NodeState state_;
   Address address_;
   EndpointOptions endpoint_options_;
+  std::optional<ServiceName> client_service_name_;
   std::size_t thread_count_;
   testing::StartCallback on_start_;
   /// One for each incarnation of a multi-threaded server.

@@ -64,5 +64,7 @@ REPLICA_MUTATIONS = [
                         "consensus_.excuse_silence(std::exchange(confirmed_epoch_, 0));",
                         "confirmed_epoch_ = 0;"),
     expect_test_failure("entries-are-transfers", "AShardKeepsItsRateWhenThePathToItsBackupsGetsSlower",
-                        "request.size() > kMaxFragmentedBytes", "true"),
+                        "message.size() <= kMaxFragmentedBytes", "message.size() <= kFragmentBytes"),
+    expect_test_failure("log-port-without-token", "ALogPortRequiresAReplicasKeyAndItsToken",
+                        "token != log_thread_.get_log_port().token", "token == 0"),
 ]

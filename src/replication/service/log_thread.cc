@@ -23,6 +23,7 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
       host_(host),
       endpoint_(host.get_log_endpoint()),
       mailbox_(host.get_mailbox()),
+      log_port_{host.draw_integer(), endpoint_.get_local_address().port},
       state_(state_machine, statistics_),
       snapshots_{
           state_,
@@ -270,11 +271,13 @@ void LogThread::request_leave() {
   request_turn();
 }
 
-void LogThread::handle_consensus_request(ServerCall call, const Buffer& request) {
+void LogThread::handle_consensus_request(ServerCall& call, const Buffer& request) {
   if (has_failed() || !is_started_) return call.refuse(serving_.get_refusal_reason());
   probe_.record_peer_request();
-  peer_calls_.emplace(++last_token_, std::move(call));
-  consensus_->handle_request(last_token_, request);
+  current_peer_call_ = &call;
+  consensus_->handle_request(++last_token_, request);
+  if (std::exchange(current_peer_call_, nullptr) != nullptr)
+    peer_calls_.emplace(last_token_, std::move(call));
   request_turn();
 }
 
@@ -287,26 +290,50 @@ void LogThread::handle_shard_map_request(ServerCall call) {
 }
 
 void LogThread::send_request(const Address& peer, Lane lane, const Buffer& request) {
+  if (lane == Lane::kSnapshot || !can_fragment(request))
+    return send_to_port(peer, {}, nullptr, lane, request);
+  PeerRoute& route = routes_.try_emplace(peer, options_.election_timeout).first->second;
+  const TimePoint now = endpoint_.get_time();
+  const LogPort port = route.select_port(now);
+  send_to_port(peer, port, port.port != 0 ? &route : nullptr, lane, request);
+  if (lane != Lane::kEntries || !route.start_lookup(now)) return;
+  peers_.send_request(peer, Lane::kControl, kGetLogPortMethod, {},
+                      [this, peer, &route, request](const CallResult& result) {
+                        if (result.response().size() != sizeof(LogPort)) return;
+                        const auto log_port = FieldReader(result.response()).read_value<LogPort>();
+                        route.set_log_port(log_port);
+                        // Consensus tolerates a duplicate, which therefore tests the port.
+                        send_to_port(peer, log_port, &route, Lane::kEntries, request);
+                      });
+}
+
+void LogThread::send_to_port(const Address& peer, const LogPort& port, PeerRoute* route, Lane lane,
+                             const Buffer& request) {
   if (lane != Lane::kEntries || !sender_peers_) {
-    return peers_.send_request(peer, lane, kConsensusMethod, request, [this](const CallResult& result) {
-      handle_consensus_response(result.share_response());
-    });
+    const auto handle_result = [this, route](const CallResult& result) {
+      handle_consensus_response(result.share_response(), route);
+    };
+    return peers_.send_request(peer, lane, kConsensusMethod, request, handle_result, port);
   }
-  const auto forward_response = [this](const CallResult& result) {
-    mailbox_->post_task([this, response = result.share_response()] { handle_consensus_response(response); });
+  const auto forward_response = [this, route](const CallResult& result) {
+    mailbox_->post_task(
+        [this, route, response = result.share_response()] { handle_consensus_response(response, route); });
   };
-  host_.find_sender_thread()->mailbox->post_task([this, peer, request, forward_response] {
-    sender_peers_->send_request(peer, Lane::kEntries, kConsensusMethod, request, forward_response);
+  host_.find_sender_thread()->mailbox->post_task([this, peer, port, request, forward_response] {
+    sender_peers_->send_request(peer, Lane::kEntries, kConsensusMethod, request, forward_response, port);
   });
 }
 
-void LogThread::handle_consensus_response(const Buffer& response) {
+void LogThread::handle_consensus_response(const Buffer& response, PeerRoute* route) {
   if (has_failed()) return;
+  if (route != nullptr) route->record_log_port_response(endpoint_.get_time());
   consensus_->handle_response(response);
   request_turn();
 }
 
 void LogThread::send_response(RequestToken token, const Buffer& response) {
+  if (token == last_token_ && current_peer_call_ != nullptr)
+    return std::exchange(current_peer_call_, nullptr)->respond(response.get_view());
   if (auto node = peer_calls_.extract(token)) node.mapped().respond(response);
 }
 

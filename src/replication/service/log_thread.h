@@ -42,13 +42,14 @@ class LogThread final : private ConsensusHost {
   crpc::detail::AnswerSignal& get_gather_signal() { return gather_signal_; }
   ReplicaStatistics& get_statistics() { return statistics_; }
   ReplicaStatus get_status() const { return publisher_.get_status(); }
+  const LogPort& get_log_port() const { return log_port_; }
   bool can_be_spared() const { return can_be_spared_; }
 
   /// Before the thread starts.
   void add_ring(BatchRing& ring) { pipeline_.add_ring(ring); }
 
   // The handlers of reserved methods.
-  void handle_consensus_request(ServerCall call, const Buffer& request);
+  void handle_consensus_request(ServerCall& call, const Buffer& request);
   void handle_report_request(ServerCall call) const;
   void handle_shard_map_request(ServerCall call);
 
@@ -68,7 +69,10 @@ class LogThread final : private ConsensusHost {
 
  private:
   void send_request(const Address& peer, Lane lane, const Buffer& request) override;
-  void handle_consensus_response(const Buffer& response);
+  /// `route` is null for the main port.
+  void send_to_port(const Address& peer, const LogPort& port, PeerRoute* route, Lane lane,
+                    const Buffer& request);
+  void handle_consensus_response(const Buffer& response, PeerRoute* route);
   void send_response(RequestToken token, const Buffer& response) override;
   void read_record(StoreRequestId id) override;
   void swap_record(StoreRequestId id, const ShardRecord& expected, const ShardRecord& replacement) override;
@@ -101,6 +105,7 @@ class LogThread final : private ConsensusHost {
   ReplicaHost& host_;
   Endpoint& endpoint_;
   const std::shared_ptr<LogMailbox> mailbox_;
+  const LogPort log_port_;
 
   ReplicaStatistics statistics_;
   ServingState serving_;
@@ -111,7 +116,10 @@ class LogThread final : private ConsensusHost {
   PeerSessions peers_;
   /// Carries Lane::kEntries if the host has a sender thread, and belongs to that thread.
   std::optional<PeerSessions> sender_peers_;
+  std::map<Address, PeerRoute> routes_;
+  /// The requests whose response waits for the disk, and the one that consensus is handling.
   std::unordered_map<RequestToken, ServerCall> peer_calls_;
+  ServerCall* current_peer_call_ = nullptr;
   RequestToken last_token_ = 0;
   std::unique_ptr<LogStorage> storage_;
   /// Empty after leave_shard. The members below it must not use it then.

@@ -14,15 +14,19 @@
 namespace crpc::replication::detail {
 
 /// With its headers, a fragment fits a datagram at an MTU of 1,400.
-inline constexpr std::size_t kFragmentBytes = 1240;
+inline constexpr std::size_t kFragmentBytes = 1232;
 /// A larger message has a large command, and is a transfer.
 inline constexpr std::size_t kMaxFragmentedBytes = std::size_t{128} << 10;
+
+inline bool can_fragment(const Buffer& message) { return message.size() <= kMaxFragmentedBytes; }
 
 struct FragmentHeader {
   /// Unique among the messages of all senders: each counts from a random number.
   std::uint64_t message_id;
   std::uint32_t message_bytes;
   std::uint32_t offset;
+  /// That of the LogPort that the fragment is sent to.
+  std::uint64_t token = 0;
 };
 
 /// Joins the fragments of messages, which arrive in any order and at most once. Thread-safe.
@@ -37,6 +41,7 @@ class FragmentAssembler {
         header.offset % kFragmentBytes != 0 ||
         bytes.size() != std::min<std::size_t>(kFragmentBytes, header.message_bytes - header.offset))
       throw Error("a fragment of a message between replicas has an invalid range");
+    if (bytes.size() == header.message_bytes) return Buffer::copy_from(bytes);
     const std::scoped_lock lock(mutex_);
     auto message = std::find_if(messages_.rbegin(), messages_.rend(), [&](const PartialMessage& other) {
       return other.id == header.message_id && other.bytes.size() == header.message_bytes;

@@ -11,19 +11,21 @@ const CallOptions& PeerSessions::get_call_options(Lane lane) {
   return lane == Lane::kSnapshot ? snapshot_options : urgent_options;
 }
 
-const Session* PeerSessions::find_session(const Address& address, Peer& peer, Lane lane) {
+const Session* PeerSessions::find_session(Address address, std::uint16_t log_port, Peer& peer, Lane lane) {
   constexpr std::uint32_t kControlSlotCount = 256;
   constexpr std::uint32_t kEntrySlotCount = 4096;
   static_assert(2 * kEntrySlotCount > kMaxEntryBytesInFlight / kFragmentBytes + kMaxEntryMessagesInFlight);
-  Session& session = peer.sessions.at(static_cast<std::size_t>(lane));
+  if (log_port != 0 && std::exchange(peer.log_port, log_port) != log_port) peer.log_sessions = {};
+  Session& session = (log_port != 0 ? peer.log_sessions : peer.sessions).at(static_cast<std::size_t>(lane));
   if (session) return &session;
   peer.address = address;
+  if (log_port != 0) address.port = log_port;
   // A copy has a connection of its own, so that entries do not wait for its congestion window.
   const SessionOptions options{
       .slot_count = lane == Lane::kEntries ? kEntrySlotCount : kControlSlotCount,
       .credit_count = 8192,
       .max_queued_calls = lane == Lane::kEntries ? kEntrySlotCount : kControlSlotCount,
-      .service_name = service_name_,
+      .service_name = log_port != 0 ? kLogServiceName : service_name_,
       .connection_index = lane == Lane::kSnapshot ? 1U : 0U};
   try {
     session = endpoint_.open_session(address, options);
@@ -34,10 +36,10 @@ const Session* PeerSessions::find_session(const Address& address, Peer& peer, La
   return &session;
 }
 
-ByteView PeerSessions::make_fragment(const Buffer& message, std::size_t offset) {
+ByteView PeerSessions::make_fragment(const Buffer& message, std::size_t offset, std::uint64_t token) {
   fragment_.truncate(0);
   fragment_.append_value(FragmentHeader{message_id_, static_cast<std::uint32_t>(message.size()),
-                                        static_cast<std::uint32_t>(offset)});
+                                        static_cast<std::uint32_t>(offset), token});
   fragment_.append_bytes(
       message.get_view().subspan(offset, std::min(kFragmentBytes, message.size() - offset)));
   return fragment_.get_view();

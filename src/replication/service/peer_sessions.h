@@ -6,6 +6,7 @@
 #include "crpc/endpoint.h"
 #include "replication/consensus/consensus_host.h"
 #include "replication/service/message_fragments.h"
+#include "replication/service/peer_route.h"
 
 namespace crpc::replication::detail {
 
@@ -18,8 +19,10 @@ inline constexpr MethodId kGetPeerReportMethod = 0xFF21;
 inline constexpr MethodId kConsensusFragmentMethod = 0xFF22;
 /// See BusyPrimaryProbe. It responds with one byte if so, and otherwise with none.
 inline constexpr MethodId kIsPrimaryBusyMethod = 0xFF23;
+/// Responds with the replica's LogPort.
+inline constexpr MethodId kGetLogPortMethod = 0xFF24;
 
-/// The log thread's sessions to the other replicas: one per address and lane.
+/// The log thread's sessions to the other replicas: one per address, port and lane.
 class PeerSessions {
  public:
   /// `service_name` is that of the shard. `endpoint` is the log thread's.
@@ -31,40 +34,43 @@ class PeerSessions {
         message_id_(first_message_id) {}
 
   /// `on_response` runs only if the call succeeds with a response that is not empty, and never inside this
-  /// function.
+  /// function. Only kConsensusMethod, with up to kMaxFragmentedBytes, can go to a `log_port`.
   template <class Function>
   void send_request(const Address& peer, Lane lane, MethodId method, const Buffer& request,
-                    Function on_response) {
+                    Function on_response, const LogPort& log_port = {}) {
     Peer& target = peers_[peer];
-    const Session* session = find_session(peer, target, lane);
+    const Session* session = find_session(peer, static_cast<std::uint16_t>(log_port.port), target, lane);
     if (session == nullptr) return;
     const auto handle_result = [this, &target, on_response](const CallResult& result) {
       if (!result.is_ok()) return record_failure(target, result);
       if (!result.response().empty()) on_response(result);
     };
-    if (lane != Lane::kEntries || request.size() <= kFragmentBytes || request.size() > kMaxFragmentedBytes) {
+    if (log_port.port == 0 && (lane != Lane::kEntries || !can_fragment(request))) {
       session->call(method, request, get_call_options(lane), handle_result);
       return;
     }
     ++message_id_;
     for (std::size_t offset = 0; offset < request.size(); offset += kFragmentBytes)
-      session->call(kConsensusFragmentMethod, make_fragment(request, offset), get_call_options(lane),
-                    handle_result);
+      session->call(kConsensusFragmentMethod, make_fragment(request, offset, log_port.token),
+                    get_call_options(lane), handle_result);
   }
 
  private:
   struct Peer {
     std::array<Session, 3> sessions;
+    /// The same lanes to `log_port`.
+    std::array<Session, 3> log_sessions;
+    std::uint16_t log_port = 0;
     /// The last failure that was logged.
     std::string warning;
     Address address;
   };
 
   static const CallOptions& get_call_options(Lane lane);
-  /// Returns null if the endpoint cannot send to `address`.
-  const Session* find_session(const Address& address, Peer& peer, Lane lane);
+  /// Returns null if the endpoint cannot send to `address`. A `log_port` of zero selects the main port.
+  const Session* find_session(Address address, std::uint16_t log_port, Peer& peer, Lane lane);
   /// The result is valid until the next call.
-  ByteView make_fragment(const Buffer& message, std::size_t offset);
+  ByteView make_fragment(const Buffer& message, std::size_t offset, std::uint64_t token);
   /// Logs the failures that only an operator can end.
   void record_failure(Peer& peer, const CallResult& result);
   void report_problem(Peer& peer, const std::string& problem);

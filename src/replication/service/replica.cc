@@ -112,6 +112,7 @@ struct Replica::State {
     mailbox = host.get_mailbox();
     log_thread.emplace(state_machine, options, assignment, host);
     reserved_methods.emplace(options, *log_thread, mailbox);
+    reserved_methods->register_log_port(host.get_log_endpoint());
     host.get_server().run_on_endpoints([this](Endpoint& endpoint, std::size_t) {
       attach_sockets(endpoint);
       reserved_methods->register_methods(endpoint);

@@ -5,6 +5,7 @@
 #include "crpc/replication/sharded_session.h"
 #include "endpoint/event_loop.h"
 #include "replication/disk/data_directory.h"
+#include "replication/service/peer_route.h"
 #include "replication/wire/client_methods.h"
 #include "runtime/thread_group.h"
 
@@ -65,6 +66,7 @@ class ProcessHost final : public ReplicaHost {
 
   void open_endpoints(const ReplicaOptions& options, const ShardRecord& record) override {
     may_busy_poll_ = options.server.tuning.busy_poll;
+    on_security_event_ = options.server.on_security_event;
     server_.emplace(make_server_options(options, record));
     ClientOptions log_options = make_log_thread_options(options);
     const std::vector<int>& cpus = options.server.cpus;
@@ -119,13 +121,12 @@ class ProcessHost final : public ReplicaHost {
   Endpoint& add_thread(const ClientOptions& options) {
     EndpointOptions endpoint_options = crpc::detail::make_endpoint_options(
         options, server_->get_thread_count() + threads_->get_threads().size());
-    // All datagrams of a replica leave from the IP that it listens on. Only a listening endpoint can be
-    // bound.
-    if (Address address = server_->get_local_address(); !is_wildcard(address)) {
-      address.port = 0;
-      endpoint_options.listen = address.to_string();
-      endpoint_options.service_name = "replica-log-thread";
-    }
+    // All datagrams of a replica leave from the IP that it listens on.
+    Address address = server_->get_local_address();
+    address.port = 0;
+    endpoint_options.listen = address.to_string();
+    endpoint_options.service_name = kLogServiceName;
+    endpoint_options.on_security_event = on_security_event_;
     threads_->add_thread(
         std::make_shared<crpc::detail::EndpointThread>(endpoint_options, crpc::detail::Environment(), 0));
     return threads_->get_threads().back()->get_endpoint();
@@ -133,6 +134,7 @@ class ProcessHost final : public ReplicaHost {
 
   std::optional<Address> listen_address_;
   bool may_busy_poll_ = false;
+  SecurityEventCallback on_security_event_;
   std::optional<Server> server_;
   /// The log thread, and the sender thread if there is one.
   std::optional<crpc::detail::ThreadGroup> threads_;

@@ -57,8 +57,20 @@ void ReservedMethods::handle_fragment(ServerCall& call) {
   std::optional<Buffer> request = fragments_.add_fragment(call.request());
   if (!request) return call.respond(ByteView());
   forward_call(call, [this, request = std::move(*request)](ServerCall& deferred_call) {
-    log_thread_.handle_consensus_request(std::move(deferred_call), request);
+    log_thread_.handle_consensus_request(deferred_call, request);
   });
+}
+
+void ReservedMethods::register_log_port(Endpoint& log_endpoint) {
+  const auto handle_call = [this](ServerCall call) {
+    if (!authorize_call(call)) return;
+    if (FieldReader(call.request()).read_value<FragmentHeader>().token != log_thread_.get_log_port().token)
+      return call.refuse("the token is not that of this log port");
+    const std::optional<Buffer> request = fragments_.add_fragment(call.request());
+    request ? log_thread_.handle_consensus_request(call, *request) : call.respond(ByteView());
+  };
+  log_endpoint.register_method(kConsensusFragmentMethod, handle_call,
+                               {.name = "replication.ConsensusFragment"});
 }
 
 template <class Request, class Response, class Function>
@@ -89,10 +101,14 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
   register_log_method(endpoint, kConsensusMethod, "replication.Consensus", Callers::kAdministrators,
                       [this](ServerCall& call) {
                         const Buffer request = call.share_request();
-                        log_thread_.handle_consensus_request(std::move(call), request);
+                        log_thread_.handle_consensus_request(call, request);
                       });
   endpoint.register_method(kConsensusFragmentMethod, [this](ServerCall call) { handle_fragment(call); },
                            {.name = "replication.ConsensusFragment"});
+  const auto report_log_port = [this](ServerCall call) {
+    if (authorize_call(call)) call.respond(std::as_bytes(std::span(&log_thread_.get_log_port(), 1)));
+  };
+  endpoint.register_method(kGetLogPortMethod, report_log_port, {.name = "replication.GetLogPort"});
   const auto report_activity = [this, &endpoint](ServerCall call) {
     if (!authorize_call(call)) return;
     const bool is_busy = log_thread_.get_serving_state().is_primary_busy(

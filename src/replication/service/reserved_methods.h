@@ -12,6 +12,8 @@ class ReservedMethods {
 
   /// Before the server starts.
   void register_methods(Endpoint& endpoint);
+  /// Before the log thread starts.
+  void register_log_port(Endpoint& log_endpoint);
   /// The first key names the replicas.
   void set_credentials(const Credentials& credentials);
 

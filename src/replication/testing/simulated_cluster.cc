@@ -1,8 +1,10 @@
 #include <deque>
 
 #include "crpc/replication/testing.h"
+#include "replication/service/peer_route.h"
 #include "replication/testing/simulated_host.h"
 #include "runtime/thread_group.h"
+#include "testing/virtual_node.h"
 
 namespace crpc::replication::testing {
 
@@ -48,6 +50,7 @@ class SimulatedCluster::MachineState final : public Machine {
         start_process, detail::make_server_options(cluster_.options.replica, record),
         detail::make_log_thread_options(cluster_.options.replica), cluster_.options.hardware);
     node.crash();
+    static_cast<crpc::detail::VirtualNode&>(node).set_client_service_name(detail::kLogServiceName);
     node_ = &node;
   }
 
