@@ -8,11 +8,12 @@ class LogPortTest : public ShardFixture {
  protected:
   Address get_log_address(std::size_t index) { return get_node(index).get_endpoint(1).get_local_address(); }
   void block_log_ports() {
-    simulation.set_send_filter([port = get_log_address(0).port](const crpc::testing::Datagram& datagram) {
-      return datagram.source.port == port && datagram.destination.port == port
-                 ? crpc::testing::Verdict::kDrop
-                 : crpc::testing::Verdict::kForward;
-    });
+    simulation.set_send_filter(
+        [this, port = get_log_address(0).port](const crpc::testing::Datagram& datagram) {
+          return datagram.destination.port == port && datagram.source.port != get_node(0).get_address().port
+                     ? crpc::testing::Verdict::kDrop
+                     : crpc::testing::Verdict::kForward;
+        });
   }
   /// Runs 100 commands and 100 queries, and returns the calls that the main port of a backup got meanwhile.
   std::uint64_t count_main_port_calls() {
