@@ -179,5 +179,36 @@ TEST(QueueTarget, ShortCallsBesideAnIncastAreNotDelayed) {
   EXPECT_EQ(ScriptedSender(300).run_rounds(500, 120, 500us).ack_gap_ns_per_byte, 0);
 }
 
+/// Returns how long a backlogged flow on an idle path of 2 ms needs for a window of 100 KB, after the server
+/// has reported an incast of slow senders for `incast_duration`.
+Duration measure_window_growth(Duration incast_duration) {
+  ScriptedSender sender(1);
+  sender.sample.base_rtt = 2ms;
+  sender.sample.client_count = 64;
+  const SendLimits& limits = sender.controller.get_limits();
+  const auto run_round = [&](std::uint8_t total_rate, std::uint8_t mean_rate) {
+    sender.sample.load = {total_rate, mean_rate,
+                          static_cast<std::uint16_t>(sender.sample.now.time_since_epoch() / kLoadClockTick)};
+    sender.run_rounds(1, std::max<std::size_t>(limits.window_bytes, 1400), 0us,
+                      from_microseconds(1.4 * limits.ack_gap_ns_per_byte));
+  };
+  // A loss keeps the window small, and the flow from accelerating.
+  for (const TimePoint end_time = sender.sample.now + incast_duration; sender.sample.now < end_time;) {
+    sender.controller.record_delivery(PathDirection::kToServer, 8, 8);
+    run_round(encode_rate(0.3), encode_rate(0.003));
+  }
+  const TimePoint start_time = sender.sample.now;
+  while (limits.window_bytes < 100'000 && sender.sample.now < start_time + 10s) {
+    const std::uint8_t rate_code = sender.controller.get_rate_code();
+    run_round(rate_code, rate_code);
+  }
+  return sender.sample.now - start_time;
+}
+
+TEST(RttProbe, EndsWithTheIncastThatHasMadeItLong) {
+  for (Duration duration = 40ms; duration < 2s; duration += 37ms)
+    EXPECT_LT(measure_window_growth(duration) / 1ms, 150);
+}
+
 }  // namespace
 }  // namespace crpc::detail

@@ -26,4 +26,7 @@ SHARDED_MUTATIONS = [
                                 "submit_time == previous_time", "true"),
     expect_session_test_failure("no-refresh", "ClientWithCallsOutlivesAllOfItsSeeds",
                                 "locator_->refresh_location();", ""),
+    expect_session_test_failure("paused-flow-is-busy", "LossDuringAnOutageDoesNotSlowTheBacklog",
+                                "peer_.queued_count == 0 || !exchange_.has_room()",
+                                "peer_.queued_count == 0"),
 ]

@@ -140,5 +140,26 @@ TEST_F(ShardedTest, BacklogLeavesPromptlyAfterTheShardHasRefusedForLong) {
   EXPECT_LE(slow_round_count, 6) << "of 45 rounds";
 }
 
+// A connection that waits for its opening has queued calls, but it is idle, which discards its loss rate.
+TEST_F(ShardedTest, LossDuringAnOutageDoesNotSlowTheBacklog) {
+  simulation_.set_default_link({.latency = 1ms});
+  start_cluster();
+  const std::vector<Node*> replicas = list_replicas();
+  for (Node* backup : {replicas[1], replicas[2]}) backup->pause();
+  simulation_.run_for(100ms);
+  const Session session = open_session({.session = {.slot_count = 256}, .shard_count = 1}).get_shard(0);
+  for (int count = 0; count < 60; ++count) submit_command(session, {.timeout = 20s}, 1000);
+  simulation_.run_for(100ms);
+  simulation_.partition_one_way(client_, *replicas[0]);
+  simulation_.run_for(1500ms);
+  simulation_.heal_partitions();
+  simulation_.run_for(300ms);
+  for (Node* backup : {replicas[1], replicas[2]}) backup->resume();
+  expect_success(calls_.front());
+  const TimePoint start_time = simulation_.get_time();
+  for (const TrackedCall& call : calls_) ASSERT_EQ(wait_for_result(call.result).status, Status::kOk);
+  EXPECT_LT((simulation_.get_time() - start_time) / 1ms, 35);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test

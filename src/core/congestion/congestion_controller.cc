@@ -43,6 +43,8 @@ constexpr double kSparseBytes = 3 * kDatagramBytes;
 constexpr Duration kMaxGap = std::chrono::seconds(1);
 /// The mean rate describes an incast only after this many rounds.
 constexpr double kIncastStartRounds = 8;
+/// With a larger share, the queue target holds a datagram of each flow, so no flow needs an ack gap.
+constexpr double kMaxGapShare = 0.25;
 /// An ack rounds the server's client count up to a power of two.
 constexpr double kClientCountMargin = 1.25;
 
@@ -249,8 +251,16 @@ void CongestionController::update_share(const AckSample& sample) {
                       kDatagramBytes > equal_rate * to_microseconds(pacer_.limits.max_gap) / 4;
   if (is_share_reduced_)
     share_.rate = std::clamp(kClientCountMargin * equal_rate, share_.rate / 2, share_.rate);
+  // An RTT probe lasts several rounds and stops all growth, so it must not outlast the senders of long
+  // rounds.
+  if (share_.fraction > kMaxGapShare && std::exchange(has_seen_incast_, false)) {
+    round_time_ = get_window_time(delay_);
+    prober_.cancel_probe();
+    pacer_.limits.probe_end_time = {};
+  }
+  has_seen_incast_ |= is_incast();
   if (prober_.is_probing()) return;
-  const double packet_interval = sample.load.mean_rate == 0 ? 0 : kDatagramBytes / rate;
+  const double packet_interval = share_.fraction > kMaxGapShare ? 0 : kDatagramBytes / rate;
   round_time_ +=
       (std::min(std::max(get_window_time(delay_), packet_interval), 8 * round_time_ + 1) - round_time_) / 4;
 }

@@ -127,6 +127,7 @@ class CongestionController {
   bool has_resumed_ = false;
   /// The rate of `share_` is below the mean rate. See update_share.
   bool is_share_reduced_ = false;
+  bool has_seen_incast_ = false;
   TimePoint ack_time_;
   Duration smoothed_rtt_{};
   Duration outcome_delay_{};

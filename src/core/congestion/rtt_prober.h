@@ -57,7 +57,11 @@ class RttProber {
   }
   /// Ends the current probe, and discards what earlier ones measured.
   void discard_measurements() {
-    floor_ = standing_delay_ = max_round_time_ = 0;
+    floor_ = standing_delay_ = 0;
+    cancel_probe();
+  }
+  void cancel_probe() {
+    max_round_time_ = 0;
     end_time_ = {};
   }
   void discard_provisional_floor() {
