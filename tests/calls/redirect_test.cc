@@ -22,6 +22,7 @@ class RedirectTest : public SimulationTest {
     replicas[index]->set_service_name(service_name);
     replicas[index]->restart();
     replicas[index]->get_endpoint().register_method(kCustom, [this, index](ServerCall call) {
+      if (handler_time > 0us) replicas[index]->consume_cpu_time(handler_time, 0);
       if (index == primary_index) return call.respond(as_bytes(std::to_string(index)));
       ++redirect_count;
       call.redirect(replicas[primary_index]->get_address(), "not the primary");
@@ -57,6 +58,7 @@ class RedirectTest : public SimulationTest {
 
   std::optional<ServerName> host_name;
   std::array<testing::Node*, 3> replicas{};
+  Duration handler_time{};
   std::size_t primary_index = 0;
   std::size_t redirect_count = 0;
   const MutableServerName name{{Address{.port = 1}}};
@@ -79,6 +81,7 @@ TEST_F(RedirectTest, PlainSessionReportsTheAddressAndStays) {
 }
 
 TEST_F(RedirectTest, RedirectKeepsTheSlotLimit) {
+  handler_time = 500us;  // A default session adds slots while its server is prompt.
   for (const auto& [slot_count, expected_count] : {std::pair(0U, 32U), {100U, 100U}}) {
     open_retrying_session({}, {.slot_count = slot_count});
     move_to_replica(1);

@@ -35,7 +35,7 @@ TEST_F(SlotRefillTest, ServerHasTheNextCallsWhileCallbacksRun) {
 }
 
 TEST_F(SlotRefillTest, CallbackThatClosesTheSessionLeavesEveryCallItsTrueOutcome) {
-  start_nodes();
+  start_nodes({}, {}, {.slot_count = detail::kDefaultSlotCount});
   submit_first_call([&] { session.close(); });
   submit_calls(200);
   std::size_t success_count = 1;

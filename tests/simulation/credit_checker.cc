@@ -47,7 +47,10 @@ void CreditChecker::check_session(CreditHolder& latest) {
     if (call->connection_index != latest.connection_index && call->record->is_finished()) return true;
     call->pushed_ranges.settle_ranges(largest_acked_[call->connection_index]);
     call->pulled_ranges.settle_ranges(largest_acked_[call->connection_index]);
-    if (call->has_outcome() && call->pushed_ranges.empty() && call->pulled_ranges.empty()) return true;
+    if (call->has_outcome() && call->pushed_ranges.empty() && call->pulled_ranges.empty()) {
+      response_counts_[session.index] += call->has_small_response ? 1 : 0;
+      return true;
+    }
     credit_count +=
         1 + call->pushed_ranges.count_shared_credits() + call->pulled_ranges.count_shared_credits();
     return false;
@@ -56,8 +59,11 @@ void CreditChecker::check_session(CreditHolder& latest) {
   const Limits& limits = session.server->options.limits;
   const auto deferred_count =
       static_cast<std::uint32_t>(std::ranges::count_if(calls, &CreditHolder::was_deferred));
+  // Each small response may have added a slot.
+  const auto response_count = static_cast<std::uint32_t>(
+      response_counts_[session.index] + std::ranges::count_if(calls, &CreditHolder::has_small_response));
   const std::uint32_t default_slot_count =
-      options.credit_count != 0 ? 32 : std::min(32 + deferred_count, 1024U);
+      options.credit_count != 0 ? 32 : std::min(32 + deferred_count + response_count, 1024U);
   const std::uint32_t slot_count = options.slot_count != 0 ? options.slot_count : default_slot_count;
   const std::size_t slot_limit = std::min(slot_count, limits.max_slots_per_session);
   const std::size_t credit_limit = std::min(

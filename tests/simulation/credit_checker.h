@@ -76,6 +76,8 @@ class CreditChecker {
   Cluster& cluster_;
   /// By SessionRecord::index and server incarnation: the calls that may hold a slot.
   std::map<std::pair<std::size_t, std::uint64_t>, std::vector<CreditHolder*>> active_calls_;
+  /// By SessionRecord::index: the small responses of the calls that have left `active_calls_`.
+  std::map<std::size_t, std::int64_t> response_counts_;
   /// These two are by connection index.
   std::map<std::size_t, std::uint64_t> incarnations_;
   std::map<std::size_t, std::uint64_t> largest_acked_;

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kWindowHeadroom = 4;
 /// Pending calls are queried singly once POLLs have met gaps for the give_up_timeout divided by this.
 constexpr int kPollGapTimeoutDivisor = 8;
+/// Further slots lengthen the batches behind which the server's other clients wait, up to about this.
+constexpr Duration kMaxPromptDelay = std::chrono::microseconds(400);
 
 ByteView get_block_metadata(const Call& call) {
   return {call.request + call.request_bytes, call.get_metadata_bytes()};
@@ -280,7 +282,8 @@ void CallExchange::fail_hung_calls(const CallError& error, TimePoint now) {
 
 // The server's frames.
 
-void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, TimePoint now) {
+void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, Duration excess_rtt, TimePoint now) {
+  is_server_prompt_ = excess_rtt < kMaxPromptDelay;
   calls_.raise_sequence_limit(ack.window_order);
   decode_server_frames(frames, [&](const auto& frame) { handle_frame(frame, now); });
   if (transfers_.is_awaiting_memory()) [[unlikely]]
@@ -308,9 +311,9 @@ void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
     success.payload = answer.get_payload();
     Call& call = calls_.window[sequence];
     if (!queues_.must_postpone_callback(call)) [[likely]]
-      return end_call(call, success, now);
+      return end_call(call, success, now, is_server_prompt_);
     call.state = CallState::kDone;
-    release_slot(call);
+    release_slot(call, is_server_prompt_);
     delays_.record_outcome(call, success, now);
     queues_.postpone_callback(std::move(call), success.payload);
   });

@@ -120,8 +120,9 @@ class CallExchange {
     items_.prefetch_front();
     calls_.window.prefetch_records({calls_.window.get_watermark(), requests_.get_next_unsent()});
   }
-  /// Handles the well-formed `frames` of a packet with the header `ack`. Runs callbacks.
-  void handle_frames(const AckHeader& ack, ByteView frames, TimePoint now);
+  /// Handles the well-formed `frames` of a packet with the header `ack`. Runs callbacks. `excess_rtt` is
+  /// the part of the latest round trip that was spent in queues and handlers.
+  void handle_frames(const AckHeader& ack, ByteView frames, Duration excess_rtt, TimePoint now);
   /// The server's packet numbers have a gap, which may have carried the outcome of a pending call.
   void record_missing_reply() { poller_.record_missing_reply(); }
   /// True if a small request has got a small response since the previous call.
@@ -225,10 +226,10 @@ class CallExchange {
     queues_.acquire_slot(call);
   }
   /// Returns the slot of `call`, which then is no longer this object's.
-  void release_slot(Call& call) {
+  void release_slot(Call& call, bool is_prompt = false) {
     --call_count_;
     release_copy_credit(call);
-    queues_.release_slot(call, calls_.get_usage(call));
+    queues_.release_slot(call, calls_.get_usage(call), is_prompt);
   }
   /// Returns false if the request of `call` is not to be copied. Its retransmissions share one credit.
   bool try_acquire_copy_credit(Call& call);
@@ -245,9 +246,10 @@ class CallExchange {
     queues_.report_outcome(call, completion, is_final, now);
   }
   /// Returns the slot of `call` and reports its final outcome, unless that was done before.
-  [[gnu::always_inline]] void end_call(Call& call, const Completion& completion, TimePoint now) {
+  [[gnu::always_inline]] void end_call(Call& call, const Completion& completion, TimePoint now,
+                                       bool is_prompt = false) {
     call.state = CallState::kDone;
-    release_slot(call);
+    release_slot(call, is_prompt);
     report_outcome(call, completion, true, now);
     queues_.release_session(*call.session);
   }
@@ -353,6 +355,8 @@ class CallExchange {
 
   Duration outcome_delay_{};
   bool has_small_call_ = false;
+  /// See ClientSession::adapt_extra_slots.
+  bool is_server_prompt_ = false;
   bool is_stalled_ = false;
   StallDetector watermark_stall_detector_;
   StallDetector poll_stall_detector_;

@@ -104,10 +104,12 @@ class CallQueues {
     ++call.session->usage.slot_count;
     ++statistics_.slots_in_use;
   }
-  void release_slot(const Call& call, SlotUsage& usage) {
+  void release_slot(const Call& call, SlotUsage& usage, bool is_prompt) {
     CRPC_ASSERT(usage.slot_count > 0);
     --usage.slot_count;
     --statistics_.slots_in_use;
+    if (call.session->queued_count + call.session->extra_slot_count == 0) return;
+    call.session->adapt_extra_slots(is_prompt);
     if (call.session->queued_count > 0) update_readiness(*call.session);
   }
   /// Puts `session` on its peer's ready list, or takes it off.
@@ -133,7 +135,7 @@ class CallQueues {
   bool must_postpone_callback(const Call& call) const {
     const ClientSession& session = *call.session;
     return session.queued_count >= session.slot_limit && session.slot_limit > 1 &&
-           statistics_.slots_in_use <= kMaxSlotsForPostponing && !call.is_timed();
+           statistics_.slots_in_use <= kMaxSlotsForPostponing + session.slot_limit && !call.is_timed();
   }
   /// Takes a call that holds no slot, and copies `response`, until run_postponed_callbacks.
   void postpone_callback(Call&& call, ByteView response);
@@ -182,7 +184,8 @@ class CallQueues {
   /// Fails calls until the queue is within its limits, or no longer than before `call` returned to it.
   void displace_calls(const DetachedCall& call);
 
-  /// With more calls in flight the thread is rarely idle, so copying their responses would gain nothing.
+  /// With more calls of other sessions in flight the thread is rarely idle, so copying their responses would
+  /// gain nothing.
   static constexpr std::uint64_t kMaxSlotsForPostponing = 128;
 
   struct CachedMethod {

@@ -98,7 +98,8 @@ std::optional<ConnectionLink::Reply> ConnectionLink::handle_datagram(const DataH
               .lacks_common_key = keys.has_pending_offer() && !keys.handle_reply(*ack, frames)};
   if (reply.ack_delay) *reply.ack_delay -= std::min(*reply.ack_delay, summary->hold_duration);
   const bool has_concurrent_calls = exchange.get_call_count() > 1;
-  exchange.handle_frames(*ack, frames, now);
+  exchange.handle_frames(*ack, frames,
+                         recovery.get_rtt().get_latest_rtt() - recovery.get_rtt().get_base_rtt(), now);
   if (exchange.take_small_call_flag()) {
     flows.record_small_call();
     // Neither transfers nor calls that are made one at a time gain from a parallel connection.

@@ -67,9 +67,22 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Returns the most slots that the session and the server allow. Those beyond `base_slot_count` take no
   /// shared credit from large messages.
   std::uint32_t get_max_slot_count() const;
-  /// Sets `slot_limit` to `base_slot_count` plus the deferred calls, up to what the other members of
-  /// `balancer` leave of get_max_slot_count.
+  /// Sets `slot_limit` to `base_slot_count` plus the deferred calls and `extra_slot_count`, up to what the
+  /// other members of `balancer` leave of get_max_slot_count.
   void update_slot_limit();
+  /// A call has freed its slot. `is_prompt` if it has a small response from a server that keeps up. While
+  /// calls are queued, each such call adds a slot, and any other removes one (journal/idiomatic-calls.md).
+  void adapt_extra_slots(bool is_prompt) {
+    std::uint32_t count = extra_slot_count;
+    if (!is_prompt || has_response_estimate) {
+      count -= std::min(count, 1U);
+    } else if (queued_count > 0) {
+      count = std::min(count + 1, max_slots - base_slot_count);
+    } else {
+      count = std::min(count, 2 * usage.slot_count);  // The next burst may be of slow calls.
+    }
+    if (std::exchange(extra_slot_count, count) != count) update_slot_limit();
+  }
   SlotUsage& get_usage(std::uint64_t server_incarnation);
   std::uint32_t count_free_shared_credits(std::uint64_t server_incarnation);
   /// Returns the slots and shared credits that the other members of `balancer` hold on that server.
@@ -88,7 +101,7 @@ struct alignas(64) ClientSession : SessionBackend {
   /// do not count while each has added a slot, within kMaxLargeRequestBytes.
   bool has_slot_for_large_request(Priority priority) const {
     const std::uint32_t limit = std::min(slot_limit, base_slot_count);
-    const bool has_added_slots = slot_limit == base_slot_count + usage.deferred_count;
+    const bool has_added_slots = slot_limit >= base_slot_count + usage.deferred_count;
     const std::uint32_t exempt_count =
         has_added_slots && usage.large_request_bytes < kMaxLargeRequestBytes ? usage.deferred_large_count : 0;
     return usage.large_request_count - exempt_count <
@@ -169,6 +182,7 @@ struct alignas(64) ClientSession : SessionBackend {
   std::uint8_t large_selection_count = 0;
   /// Spares small calls the cache line of `response_estimates`.
   bool has_response_estimate = false;
+  std::uint16_t extra_slot_count = 0;
   /// On the server of Peer::server_incarnation.
   SlotUsage usage;
 
@@ -298,7 +312,7 @@ inline void ClientSession::update_slot_limit() {
   std::uint32_t slot_count = is_redundant ? 0 : get_max_slot_count();
   if (shares_server)
     slot_count -= std::min(slot_count, sum_sibling_usage(peer->server_incarnation).slot_count);
-  slot_limit = std::min(base_slot_count + usage.deferred_count, slot_count);
+  slot_limit = std::min(base_slot_count + usage.deferred_count + extra_slot_count, slot_count);
   peer->total_slot_count += slot_limit;
 }
 
