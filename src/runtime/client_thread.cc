@@ -535,7 +535,7 @@ ClientThread::CallExtension ClientThread::take_extension(CallRecord& record) {
   for (std::byte* record : records) prefetch_for_write(record, sizeof(CallRecord));
   for (std::byte* record : records) {
     prefetch_for_read(get_call(record)->target, 1);
-    if (const RetryHandler* handler = get_call(record)->retry_handler) handler->prefetch_counts();
+    if (const RetryHandler* handler = get_call(record)->retry_handler) handler->prefetch_state();
     prefetch_for_read(record, sizeof(CallRecord) + get_call(record)->inline_request_bytes);
   }
   // The state of one busy session is already in the cache.

@@ -4,6 +4,7 @@
 
 #include "crpc/session.h"
 #include "runtime/proxy_session.h"
+#include "util/prefetch.h"
 
 namespace crpc::detail {
 
@@ -47,5 +48,6 @@ class RedirectableSession : public SessionBackend {
   RetryBudget* budget_ = nullptr;
   std::atomic<std::uint64_t> name_change_count_{NameState::get_change_count()};
 };
+static_assert(sizeof(RedirectableSession) == kCacheLineBytes, "see RetryHandler::prefetch_state");
 
 }  // namespace crpc::detail

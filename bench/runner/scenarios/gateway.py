@@ -11,7 +11,7 @@ from ..trial import run_program
 
 TARGET_RATE = 3_300_000
 # The target's cores, of which a quarter run producers.
-CLIENT_CORE_COUNT = 12
+CLIENT_CORE_COUNT = 8
 PER_CORE_RATES = (100_000, 300_000, 1_000_000)
 MAX_SERVER_THREADS = 12
 METRICS = ("calls_per_second", "p50_us", "p99_us", "error_count")
@@ -62,11 +62,12 @@ def measure_slo(benchmark: Benchmark) -> Table:
     load = make_load(benchmark, rate, producer_threads, client_threads).with_flags(
         loss=STANDARD_LOSS, busy_poll_producers=True
     )
+    loads = {"crpc": load, "retrying": load.with_flags(retrying=True)}
     table = Table(
         f"{format_number(rate)} calls/s from {producer_threads} producer threads "
         f"through {client_threads} endpoint threads of a new Client, with 1% loss",
         ["p99_us", "p50_us", "p999_us", "calls_per_second", "error_count", "retransmit_fraction"],
-        benchmark.measure_rows({"crpc": load}, partial(run_fan_out, benchmark)),
+        benchmark.measure_rows(loads, partial(run_fan_out, benchmark)),
     )
     limits = {
         "p99_us": 1000,
@@ -75,8 +76,9 @@ def measure_slo(benchmark: Benchmark) -> Table:
         "error_count": rate * benchmark.environment.get_seconds(load) / 100_000,
         "retransmit_fraction": 0.15,
     }
-    for metric, limit in limits.items():
-        table.check_metric("crpc", metric, limit)
+    for label in loads:
+        for metric, limit in limits.items():
+            table.check_metric(label, metric, limit)
     return table
 
 

@@ -65,7 +65,11 @@ class alignas(64) RetryHandler : public CallExtras, public boost::intrusive_ref_
   virtual void adopt_refused_call(const Submission& submission, const CallOptions& options, CallId id,
                                   const Completion& completion, CallCallback& callback) noexcept = 0;
 
-  void prefetch_counts() const { prefetch_for_write(&call_count_, 1); }
+  /// Also loads the preceding cache line, which a callback reads if it calls the same session again.
+  void prefetch_state() const {
+    prefetch_for_write(&call_count_, 1);
+    prefetch_for_read(reinterpret_cast<const std::byte*>(this) - kCacheLineBytes, 1);
+  }
   void add_call() {
     if (call_count_++ == 0) intrusive_ptr_add_ref(this);
   }
