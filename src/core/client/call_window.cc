@@ -1,43 +1,38 @@
 #include "core/client/call_window.h"
 
 #include "util/block_pool.h"
-#include "util/thread_scratch.h"
+#include "util/thread_object.h"
 
 namespace crpc::detail {
 namespace {
 
-/// Borrows the pool that all windows of a thread share, so that the memory which one frees is still in the
-/// cache when the next needs some.
-class SharedBlockPool {
- public:
-  ~SharedBlockPool() { scratch_.release_storage(); }
-  BlockPool& operator*() { return scratch_.acquire_storage().pool; }
-
- private:
-  struct Storage {
-    BlockPool pool{std::size_t{2} << 20};
+/// All windows of a thread share it, so that the memory which one frees is still in the cache when the next
+/// needs some.
+BlockPool& get_shared_pool() {
+  struct SharedPool : BlockPool {
+    SharedPool() : BlockPool(std::size_t{2} << 20) {}
   };
-
-  ThreadScratch<Storage> scratch_;
-};
+  return get_thread_object<SharedPool>();
+}
 
 }  // namespace
 
 void CallWindow::add_page() {
+  if (pages_.empty()) pages_.set_position(end_ / kPageCalls);
   pages_.reserve_element();
-  pages_.push_back({static_cast<Call*>(slabs_.allocate_block(*SharedBlockPool(), kPageCalls * sizeof(Call))),
+  pages_.push_back({static_cast<Call*>(slabs_.allocate_block(get_shared_pool(), kPageCalls * sizeof(Call))),
                     TimePoint::max()});
   if (pages_.size() > 1) prefetch_for_write(pages_.back().calls, kPageCalls * sizeof(Call));
 }
 
 void CallWindow::remove_last_page() {
-  slabs_.free_block(*SharedBlockPool(), pages_.back().calls, kPageCalls * sizeof(Call));
+  slabs_.free_block(get_shared_pool(), pages_.back().calls, kPageCalls * sizeof(Call));
   pages_.pop_back();
 }
 
 void CallWindow::add_block(std::uint64_t first_sequence) {
   blocks_.reserve_element();
-  block_cursor_ = static_cast<std::byte*>(slabs_.allocate_block(*SharedBlockPool(), kBlockBytes));
+  block_cursor_ = static_cast<std::byte*>(slabs_.allocate_block(get_shared_pool(), kBlockBytes));
   block_end_ = block_cursor_ + kBlockBytes;
   blocks_.push_back({block_cursor_, first_sequence});
   if (blocks_.size() > 1) prefetch_for_write(block_cursor_, kBlockBytes);
@@ -72,12 +67,12 @@ void CallWindow::advance_watermark() {
     while (sequence < page_end && calls[sequence % kPageCalls].state == CallState::kDone) ++sequence;
     watermark_ = sequence;
     if (sequence < page_end) break;
-    slabs_.free_block(*SharedBlockPool(), calls, kPageCalls * sizeof(Call));
+    slabs_.free_block(get_shared_pool(), calls, kPageCalls * sizeof(Call));
     pages_.pop_front();
   }
   for (; !blocks_.empty() && (blocks_.size() > 1 ? blocks_[1].first_sequence : end_) <= watermark_;
        blocks_.pop_front())
-    slabs_.free_block(*SharedBlockPool(), blocks_.front().bytes, kBlockBytes);
+    slabs_.free_block(get_shared_pool(), blocks_.front().bytes, kBlockBytes);
   if (size() > 0) return;
   block_cursor_ = nullptr;
   block_end_ = nullptr;

@@ -26,7 +26,7 @@ class CallWindow {
   bool contains(std::uint64_t sequence) const { return sequence - watermark_ < size(); }
   Call& operator[](std::uint64_t sequence) const {
     CRPC_ASSERT(contains(sequence));
-    return pages_[sequence / kPageCalls - watermark_ / kPageCalls].calls[sequence % kPageCalls];
+    return pages_.get_element(sequence / kPageCalls).calls[sequence % kPageCalls];
   }
 
   /// Appends the record that `make_call` returns, without moving it. If it throws, nothing has changed.
@@ -69,7 +69,7 @@ class CallWindow {
   void prefetch_tail(std::size_t byte_count) const {
     if (pages_.empty()) return;
     if (block_cursor_ != nullptr) prefetch_for_write(block_cursor_, byte_count + kCacheLineBytes);
-    prefetch_for_write(&pages_[pages_.size() - 1].calls[end_ % kPageCalls], sizeof(Call));
+    prefetch_for_write(&pages_.back().calls[end_ % kPageCalls], sizeof(Call));
   }
 
   /// Moves the watermark past the records that are done, and frees their memory.

@@ -18,15 +18,14 @@ class TransmissionRecord {
   TransmissionRecord() = default;
   /// Keeps 5 bits of the exponent and 9 of the mantissa of `queue_time`, which covers 1 us to an hour.
   explicit TransmissionRecord(Duration queue_time) {
-    const Duration time = std::clamp<Duration>(queue_time, kMinQueueTime, std::chrono::hours(1));
-    bits_ = static_cast<std::uint16_t>(
-        (std::bit_cast<std::uint32_t>(static_cast<float>(time.count())) - kBias) >> kShift);
+    const auto code = std::bit_cast<std::int32_t>(static_cast<float>(queue_time.count())) >> kShift;
+    bits_ = static_cast<std::uint16_t>(std::min<int>(std::max(code - kBias, 0), kFurtherRoundTrips - 1));
   }
 
   Duration get_queue_time() const {
-    const std::uint32_t code = bits_ % kFurtherRoundTrips;
+    const std::int32_t code = bits_ % kFurtherRoundTrips;
     return code == 0 ? Duration::zero()
-                     : Duration(static_cast<Duration::rep>(std::bit_cast<float>((code << kShift) + kBias)));
+                     : Duration(static_cast<Duration::rep>(std::bit_cast<float>((code + kBias) << kShift)));
   }
   /// Records a transmission of a small request, `elapsed_time` after its submission.
   void record_request(bool is_first, Duration elapsed_time) {
@@ -38,9 +37,8 @@ class TransmissionRecord {
   bool has_flag(std::uint16_t flag) const { return (bits_ & flag) != 0; }
 
  private:
-  static constexpr Duration kMinQueueTime{1024};
-  static constexpr auto kBias = std::bit_cast<std::uint32_t>(1024.0F);
   static constexpr unsigned kShift = 14;
+  static constexpr std::int32_t kBias = std::bit_cast<std::int32_t>(1024.0F) >> kShift;
 
   std::uint16_t bits_ = 0;
 };
