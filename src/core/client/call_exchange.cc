@@ -288,11 +288,16 @@ void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, Duration
   decode_server_frames(frames, [&](const auto& frame) { handle_frame(frame, now); });
   if (transfers_.is_awaiting_memory()) [[unlikely]]
     transfers_.allocate_responses(now);
+  received_bytes_ += frames.size();
+}
+
+void CallExchange::pass_answered_calls(TimePoint now) {
+  const std::size_t byte_count = std::exchange(received_bytes_, 0);
   const std::uint64_t previous_watermark = calls_.window.get_watermark();
   calls_.window.advance_watermark();
   if (calls_.window.get_watermark() == previous_watermark) return;
   watermark_stall_detector_.record_progress();
-  releases_.record_freed_bytes(frames.size(), now);
+  releases_.record_freed_bytes(byte_count, now);
 }
 
 void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {

@@ -123,6 +123,8 @@ class CallExchange {
   /// Handles the well-formed `frames` of a packet with the header `ack`. Runs callbacks. `excess_rtt` is
   /// the part of the latest round trip that was spent in queues and handlers.
   void handle_frames(const AckHeader& ack, ByteView frames, Duration excess_rtt, TimePoint now);
+  /// Advances the watermark after one or more handle_frames.
+  void pass_answered_calls(TimePoint now);
   /// The server's packet numbers have a gap, which may have carried the outcome of a pending call.
   void record_missing_reply() { poller_.record_missing_reply(); }
   /// True if a small request has got a small response since the previous call.
@@ -353,6 +355,8 @@ class CallExchange {
   CallResolver* resolver_ = nullptr;
   std::uint64_t connection_id_ = 0;
 
+  /// Of the frames since pass_answered_calls.
+  std::size_t received_bytes_ = 0;
   Duration outcome_delay_{};
   bool has_small_call_ = false;
   /// See ClientSession::adapt_extra_slots.

@@ -72,6 +72,10 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void handle_reset(const Reset& reset, const Address& source, TimePoint now);
   void handle_data(const DataHeader& header, ByteView datagram, const Address& source, TimePoint arrival_time,
                    Duration queue_delay, TimePoint now);
+  /// See ConnectionLink::settle_datagrams.
+  void settle_datagrams() {
+    if (link_ && state_ != State::kClosed) link_->settle_datagrams();
+  }
 
   /// Writes a small call straight into the open block. Returns null if the call must wait in its session's
   /// queue.

@@ -105,10 +105,19 @@ std::optional<ConnectionLink::Reply> ConnectionLink::handle_datagram(const DataH
     // Neither transfers nor calls that are made one at a time gain from a parallel connection.
     reply.is_saturated = has_concurrent_calls && (ack->flags & AckHeader::kSaturationFlag) != 0;
   }
+  unsettled_arrival_time_ = arrival_time;
+  // Only the last datagram of a reply has an RTT sample.
+  if (reply.ack_delay || exchange.get_delays().has_gap()) settle_datagrams();
+  return reply;
+}
+
+void ConnectionLink::settle_datagrams() {
+  if (!unsettled_arrival_time_) return;
+  const TimePoint arrival_time = *std::exchange(unsettled_arrival_time_, std::nullopt);
+  exchange.pass_answered_calls(arrival_time);
   detect_losses(arrival_time);
   exchange.get_delays().end_datagram();
   scheduler.detect_idle_flows();
-  return reply;
 }
 
 void ConnectionLink::handle_path_frames(ByteView frames) {

@@ -33,6 +33,9 @@ class ConnectionLink {
   /// Returns nothing if `datagram` is forged, repeated or malformed.
   std::optional<Reply> handle_datagram(const DataHeader& header, ByteView datagram, TimePoint arrival_time,
                                        Duration queue_delay, TimePoint now);
+  /// Applies what several datagrams of a reply can share: the watermark and the verdicts on packets. Call it
+  /// after the last handle_datagram of a poll.
+  void settle_datagrams();
   /// Answers a path challenge, and runs the timers of lost packets and of calls.
   void run_timers(TimePoint receive_horizon, TimePoint now);
   /// Returns when run_timers, a probe or a batch is next due. `is_validated` tells that calls may leave.
@@ -82,6 +85,8 @@ class ConnectionLink {
   Liveness& liveness_;
   /// Of the ClientConnection.
   std::uint64_t connection_id_;
+  /// Of the latest datagram, until settle_datagrams.
+  std::optional<TimePoint> unsettled_arrival_time_;
   /// Of a PATH_CHALLENGE that is not answered yet.
   std::optional<std::uint64_t> challenge_token_;
 };

@@ -162,7 +162,10 @@ void ConnectionPool::connect_peer(Peer& peer, TimePoint now) {
 }
 
 void ConnectionPool::update_connection(ClientConnection& connection, TimePoint now) {
-  if (&connection == receiving_connection_) receiving_connection_ = nullptr;
+  if (&connection == receiving_connection_) {
+    connection.settle_datagrams();
+    receiving_connection_ = nullptr;
+  }
   Peer& peer = connection.get_peer();
   if (peer.resolver) peer.resolver->handle_connection_change(connection, now);
   scheduler_.schedule_connection(connection, now);
