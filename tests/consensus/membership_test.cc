@@ -124,6 +124,18 @@ TEST_F(MembershipTest, ProcessesThatStopDuringTheCreationDoNotStrandTheShard) {
   EXPECT_NE(get_consensus(kB).can_leave(), get_consensus(kC).can_leave());
 }
 
+TEST_F(MembershipTest, CreationOutlastsTheRestartOfBothVoters) {
+  shard.emplace(1, options);
+  shard->get_store().set_faults({.min_delay = milliseconds(20), .max_delay = milliseconds(30)});
+  bool is_swap_sent = false;
+  shard->set_event_observer(
+      [&](ShardEvent event, std::size_t) { is_swap_sent |= event == ShardEvent::kEpochSwap; });
+  for (const std::size_t node_index : {kA, kB, kC}) shard->start_process(node_index);
+  wait_until([&] { return is_swap_sent; });
+  for (const std::size_t node_index : {kB, kC}) restart_process(node_index);
+  expect_convergence();
+}
+
 TEST_F(MembershipTest, ProcessLeavesAShardThatWasNotCreated) {
   shard.emplace(1, options);
   shard->start_process(kA);

@@ -95,7 +95,9 @@ void Candidacy::choose_log() {
       best_position = position;
     }
   }
-  if (!is_takeover_quorum(record_, sealed)) return;
+  // The first epoch has no predecessor to seal, and its other members may have stopped before a late swap.
+  const bool is_creation = record_.epoch == 1 && contains_member(sealed, process_.self.id);
+  if (!is_creation && !is_takeover_quorum(record_, sealed)) return;
   if (best_position < get_commit_position(record_)) {
     phase_ = Phase::kAbandoned;  // More than one data directory is outdated.
     return;
