@@ -13,6 +13,10 @@ namespace {
 
 constexpr Duration kFinalCommitTimeout = std::chrono::seconds(2);
 
+std::span<const int> list_server_cpus(const ServerOptions& options, const Server& server) {
+  return std::span(options.cpus).first(std::min(options.cpus.size(), server.get_thread_count()));
+}
+
 }  // namespace
 
 LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
@@ -20,6 +24,7 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
     : options_(options),
       service_(options.server.service_name),
       shard_index_(assignment.record.shard_index),
+      shard_service_name_(make_shard_service_name(service_, shard_index_, assignment.record.shard_count)),
       host_(host),
       endpoint_(host.get_log_endpoint()),
       mailbox_(host.get_mailbox()),
@@ -29,6 +34,7 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
           state_,
           statistics_,
           host.has_threads(),
+          list_server_cpus(options.server, host.get_server()),
           make_wake_callback(),
           [this](const std::string& reason) {
             mailbox_->post_task([this, reason] { fail_replica("reading a snapshot failed: " + reason); });
@@ -36,8 +42,7 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
           [this](const std::string& reason) {
             write_log(LogLevel::kError, "writing a snapshot failed: " + reason);
           }},
-      peers_(endpoint_, make_shard_service_name(service_, shard_index_, assignment.record.shard_count),
-             host.draw_integer(), make_warning_callback()),
+      peers_(endpoint_, shard_service_name_, host.draw_integer(), make_warning_callback()),
       storage_(options.data_directory.empty()
                    ? nullptr
                    : host.open_storage(options.data_directory, make_wake_callback())),
@@ -57,9 +62,8 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
                  endpoint_, mailbox_),
       publisher_(assignment.address, shard_index_, *consensus_, serving_, statistics_) {
   if (const SenderThread* sender = host.find_sender_thread()) {
-    sender_peers_.emplace(sender->endpoint,
-                          make_shard_service_name(service_, shard_index_, assignment.record.shard_count),
-                          host.draw_integer(), make_warning_callback());
+    sender_peers_.emplace(sender->endpoint, shard_service_name_, host.draw_integer(),
+                          make_warning_callback());
   }
 }
 
@@ -290,8 +294,8 @@ void LogThread::handle_shard_map_request(ServerCall call) {
 }
 
 void LogThread::send_request(const Address& peer, Lane lane, const Buffer& request) {
-  if (lane == Lane::kSnapshot || !can_fragment(request))
-    return send_to_port(peer, {}, nullptr, lane, request);
+  if (lane == Lane::kSnapshot) return send_snapshot_chunk(peer, request);
+  if (!can_fragment(request)) return send_to_port(peer, {}, nullptr, lane, request);
   PeerRoute& route = routes_.try_emplace(peer, options_.election_timeout).first->second;
   const TimePoint now = endpoint_.get_time();
   const LogPort port = route.select_port(now);
@@ -321,6 +325,19 @@ void LogThread::send_to_port(const Address& peer, const LogPort& port, PeerRoute
   };
   host_.find_sender_thread()->mailbox->post_task([this, peer, port, request, forward_response] {
     sender_peers_->send_request(peer, Lane::kEntries, kConsensusMethod, request, forward_response, port);
+  });
+}
+
+// While a replica is rebuilt, every commit waits for the log thread of the source. Its server is idle.
+void LogThread::send_snapshot_chunk(const Address& peer, const Buffer& request) {
+  host_.get_server().post_task(0, [this, peer, request](Endpoint& endpoint) {
+    // Chunks have no fragments, which alone need a message id.
+    if (!snapshot_peers_) snapshot_peers_.emplace(endpoint, shard_service_name_, 0, make_warning_callback());
+    snapshot_peers_->send_request(
+        peer, Lane::kSnapshot, kConsensusMethod, request, [this](const CallResult& result) {
+          mailbox_->post_task(
+              [this, response = result.share_response()] { handle_consensus_response(response, nullptr); });
+        });
   });
 }
 

@@ -72,6 +72,7 @@ class LogThread final : private ConsensusHost {
   /// `route` is null for the main port.
   void send_to_port(const Address& peer, const LogPort& port, PeerRoute* route, Lane lane,
                     const Buffer& request);
+  void send_snapshot_chunk(const Address& peer, const Buffer& request);
   void handle_consensus_response(const Buffer& response, PeerRoute* route);
   void send_response(RequestToken token, const Buffer& response) override;
   void read_record(StoreRequestId id) override;
@@ -102,6 +103,7 @@ class LogThread final : private ConsensusHost {
   const ReplicaOptions& options_;
   const std::string service_;
   const std::uint32_t shard_index_;
+  const std::string shard_service_name_;
   ReplicaHost& host_;
   Endpoint& endpoint_;
   const std::shared_ptr<LogMailbox> mailbox_;
@@ -116,6 +118,8 @@ class LogThread final : private ConsensusHost {
   PeerSessions peers_;
   /// Carries Lane::kEntries if the host has a sender thread, and belongs to that thread.
   std::optional<PeerSessions> sender_peers_;
+  /// Carries Lane::kSnapshot, and belongs to the server's first thread.
+  std::optional<PeerSessions> snapshot_peers_;
   std::map<Address, PeerRoute> routes_;
   /// The requests whose response waits for the disk, and the one that consensus is handling.
   std::unordered_map<RequestToken, ServerCall> peer_calls_;

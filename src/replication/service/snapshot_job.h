@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string>
 
 #include "replication/consensus/consensus_host.h"
@@ -14,6 +15,8 @@ struct SnapshotContext {
   ReplicaStatistics& statistics;
   /// Without it, the job runs on the log thread, and holds the whole snapshot in memory.
   bool has_thread;
+  /// Those of the job's thread, which would otherwise inherit the log thread's single one. May be empty.
+  std::span<const int> cpus;
   /// Requests a turn of the log thread.
   std::function<void()> wake;
   /// A failed read stops the replica. A failed write only stalls the copy until it is abandoned: the state is
