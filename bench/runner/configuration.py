@@ -39,6 +39,8 @@ class Configuration:
     is_replicated: bool = False
     # Enough for a backup that never takes over. The backups do not busy-poll.
     backup_threads: int = 2
+    # If set, a backup's threads share this many CPUs. See Trial.exchange_cpus.
+    backup_cpu_count: int | None = None
     has_disks: bool = False
     # The store is etcd, whose TCP packets are dropped with the probability `loss`.
     uses_etcd: bool = False

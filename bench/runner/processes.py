@@ -10,7 +10,8 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -72,6 +73,20 @@ class Process:
         self.check_running()
         self.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, self._child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def read_affinities(self) -> dict[str, set[int]]:
+        """Returns the CPUs of each thread, by its name."""
+        return {
+            (task / "comm").read_text(): os.sched_getaffinity(int(task.name))
+            for task in Path(f"/proc/{self._child.pid}/task").iterdir()
+        }
+
+    def set_affinities(self, affinities: Mapping[str, set[int]], default_cpus: Sequence[int]) -> None:
+        """Threads that are not in `affinities` get `default_cpus`."""
+        for task in Path(f"/proc/{self._child.pid}/task").glob("*"):
+            with suppress(FileNotFoundError, ProcessLookupError):  # The thread has ended.
+                name = (task / "comm").read_text()
+                os.sched_setaffinity(int(task.name), affinities.get(name, default_cpus))
 
     def read_output(self) -> str:
         descriptor = self._output.fileno()

@@ -7,9 +7,10 @@ import re
 import signal
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
+from itertools import cycle, islice
 from pathlib import Path
 
 from .builds import Build
@@ -105,9 +106,13 @@ class Trial:
             self._server_configurations.append(self._neighbor)
 
         cpus = environment.cpus
-        thread_count = sum(server.server_threads for server in self._server_configurations)
-        self._server_cpus = cpus[: min(thread_count, len(cpus) // 2)]
-        self._servers_share_cpus = thread_count > len(self._server_cpus)
+        cpu_counts = [server.server_threads for server in self._server_configurations]
+        if configuration.backup_cpu_count:
+            cpu_counts[1:REPLICA_COUNT] = [configuration.backup_cpu_count] * (REPLICA_COUNT - 1)
+        self._server_cpus = cpus[: min(sum(cpu_counts), len(cpus) // 2)]
+        self._servers_share_cpus = sum(cpu_counts) > len(self._server_cpus)
+        next_cpus = cycle(self._server_cpus)
+        self._cpus_by_server = [list(islice(next_cpus, count)) for count in cpu_counts]
         free_cpus = [cpu for cpu in cpus if cpu not in self._server_cpus]
         neighbor_count = self._neighbor.count_client_threads() if self._neighbor else 0
         self._neighbor_cpus = free_cpus[: min(neighbor_count, max(1, len(free_cpus) // 2))]
@@ -153,11 +158,7 @@ class Trial:
     def start_server(self, index: int) -> Process:
         """Starts or replaces server `index`, without waiting until it listens."""
         configuration = self._server_configurations[index]
-        first_thread = sum(server.server_threads for server in self._server_configurations[:index])
-        cpus = [
-            self._server_cpus[(first_thread + offset) % len(self._server_cpus)]
-            for offset in range(configuration.server_threads)
-        ]
+        cpus = list(islice(cycle(self._cpus_by_server[index]), configuration.server_threads))
         address = f"0.0.0.0:{SERVER_PORT}" if configuration.alias_count > 1 else get_server_address(index)
         busy_poll = self.environment.uses_busy_poll(configuration) and not self._servers_share_cpus
         flags: dict[str, FlagValue] = {"listen": address, "busy_poll": busy_poll}
@@ -167,6 +168,16 @@ class Trial:
                 flags["data_directory"] = str(self._shard_directory / f"replica-{index}")
         self.servers[index] = self._start_program(configuration, "serve", flags, cpus)
         return self.servers[index]
+
+    def exchange_cpus(self, index: int, primary_affinities: Mapping[str, set[int]]) -> None:
+        """Gives replica `index` the CPUs of replica 0, as if each had a machine of its own.
+
+        `primary_affinities` is what Process.read_affinities returned for replica 0.
+        """
+        cpus = self._cpus_by_server
+        cpus[0], cpus[index] = cpus[index], cpus[0]
+        self.servers[index].set_affinities(primary_affinities, cpus[index])
+        self.servers[0].set_affinities({}, cpus[0])
 
     def wait_for_member(self, index: int) -> None:
         """Returns once replica `index`, which listens, is a current member of its shard."""

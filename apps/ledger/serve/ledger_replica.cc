@@ -1,15 +1,18 @@
 #include "serve/ledger_replica.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "common/console.h"
 #include "serve/account_handler.h"
 
 namespace ledger {
 namespace {
 
+using crpc::replication::ReplicaRole;
 using crpc::replication::ReplicaStatus;
 
 crpc::replication::ReplicaOptions make_replica_options(const ServeCommand& command,
@@ -19,8 +22,11 @@ crpc::replication::ReplicaOptions make_replica_options(const ServeCommand& comma
           .data_directory = command.data_directory,
           .election_timeout = command.election_timeout,
           .operator_identities = command.operator_identities,
-          .on_status_change = [](const ReplicaStatus& status) {
-            if (status.role == crpc::replication::ReplicaRole::kFailed) kill(getpid(), SIGQUIT);
+          .on_status_change = [logged_epoch = std::uint64_t{1}](const ReplicaStatus& status) mutable {
+            if (status.role == ReplicaRole::kFailed) kill(getpid(), SIGQUIT);
+            if ((status.role == ReplicaRole::kCandidate || status.role == ReplicaRole::kPrimary) &&
+                std::exchange(logged_epoch, status.epoch) != status.epoch)
+              log_message(fmt::format("taking over in epoch {}", status.epoch));
           }};
 }
 

@@ -4,7 +4,8 @@ import math
 import signal
 import statistics
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 
@@ -13,7 +14,7 @@ from ..configuration import Configuration
 from ..incidents import Incident, Outage, pause_server
 from ..metrics import decode_number
 from ..report import Metrics, Table
-from ..trial import Trial
+from ..trial import REPLICA_COUNT, Trial
 from .replicated import list_full_loads
 
 FAULT_START_SECONDS = 1
@@ -61,6 +62,16 @@ FAULTS: dict[str, tuple[Incident, float]] = {
 }
 
 
+def follow_primary(trial: Trial, affinities: Mapping[str, set[int]]) -> None:
+    """Moves the backup that takes over to the primary's CPUs. The gap includes the time for that."""
+    deadline = time.monotonic() + OUTAGE_SECONDS
+    while time.monotonic() < deadline:
+        for index in range(1, REPLICA_COUNT):
+            if "taking over" in trial.servers[index].read_output():
+                return trial.exchange_cpus(index, affinities)
+        time.sleep(0.0005)
+
+
 def list_p99_values(timeline: Sequence[Metrics], start_seconds: float, end_seconds: float) -> list[float]:
     """An interval without a completion has an infinite p99."""
     return [
@@ -83,10 +94,16 @@ def find_latency_recovery(timeline: Sequence[Metrics], fault_seconds: float, gap
 def run_with_fault(benchmark: Benchmark, apply_fault: Incident, configuration: Configuration) -> Metrics:
     trial = Trial(benchmark.environment, configuration)
     outage = Outage(OUTAGE_SECONDS)
+    moves_cpus = configuration.backup_cpu_count is not None and apply_fault is not pause_backup
 
     def inject_fault() -> None:
+        affinities = trial.servers[0].read_affinities()
         time.sleep(FAULT_START_SECONDS)
-        apply_fault(trial, outage)
+        with ThreadPoolExecutor() as executor:
+            exchange = executor.submit(follow_primary, trial, affinities) if moves_cpus else None
+            apply_fault(trial, outage)
+            if exchange:
+                exchange.result()
 
     metrics = trial.run_load(inject_fault)
     result = trial.load_result
@@ -98,12 +115,15 @@ def run_with_fault(benchmark: Benchmark, apply_fault: Incident, configuration: C
     }
 
 
-def measure_takeover(fault: str, benchmark: Benchmark, uses_etcd: bool = False) -> Table:
+def measure_takeover(
+    fault: str, benchmark: Benchmark, uses_etcd: bool = False, shares_cpus: bool = False
+) -> Table:
     apply_fault, max_gap_us = FAULTS[fault]
     configurations = {
         rate: replace(
             load.with_flags(timeline_ms=TIMELINE_MS),
             backup_threads=load.server_threads,
+            backup_cpu_count=None if shares_cpus else load.backup_threads,
             uses_etcd=uses_etcd,
             busy_poll=False,
             clients_busy_poll=True,
@@ -112,8 +132,9 @@ def measure_takeover(fault: str, benchmark: Benchmark, uses_etcd: bool = False) 
         )
         for rate, load in list_full_loads(benchmark).items()
     }
+    layout = "on shared CPUs" if shares_cpus else "of which the primary has a CPU per thread"
     table = Table(
-        f"three equal replicas on shared CPUs; the fault lasts {OUTAGE_SECONDS} s",
+        f"three equal replicas {layout}; the fault lasts {OUTAGE_SECONDS} s",
         ["gap_us", "failure_fraction", "unknown_fraction", "latency_recovery_us", "p50_us", "p999_us"],
         benchmark.measure_rows(configurations, partial(run_with_fault, benchmark, apply_fault)),
     )
@@ -126,3 +147,4 @@ def measure_takeover(fault: str, benchmark: Benchmark, uses_etcd: bool = False) 
 
 CASES = {fault: partial(measure_takeover, fault) for fault in FAULTS}
 CASES["etcd"] = partial(measure_takeover, "kill", uses_etcd=True)
+CASES["shared-cpus"] = partial(measure_takeover, "kill", shares_cpus=True)
