@@ -26,7 +26,7 @@ server will stay silent, so any early expiry can fail a call that would have bee
 Another model tester found that the measured cost never expired: after 600 timeouts with callbacks of 100 us, a later pause of another server got 6,700 of 12,000 calls refused.
 It now holds for 1 s (`BacklogExpiryTest.SlowCallbacksOfAnEarlierOutageRefuseNoCall`). [An incomplete sample](bug-stale-failure-sample.md) had the same fault.
 
-**Still open.** Callbacks run one at a time, so calls that were queued faster than they can be failed finish late: 200,000 calls with one deadline by about 100 ms.
+**Left open then,** and [since fixed](backlog-expiry.md) for a known cost. Callbacks run one at a time, so calls that were queued faster than they can be failed finish late: 200,000 calls with one deadline by about 100 ms.
 Other queued calls that expire meanwhile wait behind them. Until its first 256 failures, the limiter assumes 1 us per call.
 
 | Attempt | Why it was dropped |

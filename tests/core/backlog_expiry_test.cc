@@ -31,9 +31,10 @@ class BacklogExpiryTest : public SimulationTest {
                           EXPECT_EQ(result.execution, Execution::kNotExecuted);
                           if (result.status == Status::kQueueFull) {
                             ++refused_count;
+                            client->consume_cpu_time(refusal_cost, 0);
                             return;
                           }
-                          client->consume_cpu_time(2us, 0);
+                          client->consume_cpu_time(timeout_cost, 0);
                           max_lateness = std::max(max_lateness, client->get_endpoint().get_time() - deadline);
                           min_lateness = std::min(min_lateness, client->get_endpoint().get_time() - deadline);
                         });
@@ -102,40 +103,90 @@ class BacklogExpiryTest : public SimulationTest {
   }
 
   Session dead_session;
+  /// Of a callback with Status::kTimeout, and of one with Status::kQueueFull.
+  Duration timeout_cost = 2us;
+  Duration refusal_cost{};
   int outstanding_count = 0;
   int refused_count = 0;
   Duration max_lateness = Duration::min();
   Duration min_lateness = Duration::max();
 };
 
-class KnownIssueBacklogTest : public BacklogExpiryTest {
- public:
-  /// The calls miss the required 5 ms, and must not get later than `regression_limit`.
-  void expect_known_lateness(Duration regression_limit) const {
-    EXPECT_LT(max_lateness, regression_limit);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lateness, 5ms), "max_lateness");
-  }
-};
-
-TEST_F(KnownIssueBacklogTest, BurstToADeadServerFinishesByItsDeadline) {
+TEST_F(BacklogExpiryTest, BurstToADeadServerFinishesByItsDeadline) {
   submit_to_dead_server(40'000, 1s);
   wait_for_dead_calls();
-  expect_known_lateness(85ms);
+  EXPECT_LT(max_lateness, 5ms);
 }
 
-TEST_F(KnownIssueBacklogTest, ExcessRateToADeadServerFinishesByItsDeadlines) {
+TEST_F(BacklogExpiryTest, ExcessRateToADeadServerFinishesByItsDeadlines) {
   run_load(1000, 100ms);
-  expect_known_lateness(21ms);
+  EXPECT_LT(max_lateness, 5ms);
 }
 
-TEST_F(BacklogExpiryTest, BurstWaitsUntilItsDeadlineAndThenBlocksNoOtherServer) {
+// The callbacks need 80 ms in all, so some must run before the deadline.
+TEST_F(BacklogExpiryTest, BurstWaitsAsLongAsItCanAndThenBlocksNoOtherServer) {
+  refusal_cost = 2us;
+  const TimePoint deadline = client->get_endpoint().get_time() + 1s;
   submit_to_dead_server(40'000, 1s);
   wait_until([this] { return outstanding_count < 40'000; });
+  EXPECT_LE(deadline - simulation.get_time(), 120ms);
   EXPECT_THAT(wait_for_completion(submit_call(kEcho, "a", {.timeout = 10ms})), HasResponse("a"));
   EXPECT_GT(outstanding_count, 30'000);
   wait_for_dead_calls();
-  EXPECT_EQ(refused_count, 0);
+  EXPECT_LT(max_lateness, 5ms);
   EXPECT_GE(min_lateness, 0ms);
+}
+
+TEST_F(BacklogExpiryTest, ServerThatReturnsInTimeAnswersAWholeBurst) {
+  const Session long_session = client->open_session(*server, {.max_queued_calls = 200'000});
+  int success_count = 0;
+  server->pause();
+  for (int index = 0; index < 40'000; ++index) {
+    long_session.call(kEcho, ByteView(), {.timeout = 1s, .wait_for_ready = true},
+                      [&](const CallResult& result) {
+                        client->consume_cpu_time(2us, 0);
+                        success_count += result.is_ok() ? 1 : 0;
+                      });
+  }
+  simulation.run_for(750ms);
+  server->resume();
+  simulation.run_for(300ms);
+  EXPECT_EQ(success_count, 40'000);
+}
+
+TEST_F(BacklogExpiryTest, BurstBehindASlowServerFinishesByItsDeadline) {
+  testing::Node& slow_server = add_server();
+  simulation.set_link(*client, slow_server, {.latency = 20ms});
+  dead_session = client->open_session(slow_server, {.slot_count = 1, .max_queued_calls = 200'000});
+  const TimePoint deadline = client->get_endpoint().get_time() + 500ms;
+  for (int index = 0; index < 40'000; ++index) {
+    ++outstanding_count;
+    dead_session.call(kEcho, ByteView(), {.deadline = deadline}, [this](const CallResult& /*result*/) {
+      client->consume_cpu_time(2us, 0);
+      --outstanding_count;
+    });
+  }
+  wait_for_dead_calls();
+  EXPECT_LT(client->get_endpoint().get_time() - deadline, 5ms);
+}
+
+TEST_F(BacklogExpiryTest, FirstBurstMeasuresItsCallbacksInTime) {
+  simulation.run_for(2s);
+  refusal_cost = 2us;
+  submit_to_dead_server(40'000, 1s);
+  wait_for_dead_calls();
+  EXPECT_LT(max_lateness, 5ms);
+}
+
+using KnownIssueBacklogTest = BacklogExpiryTest;
+
+TEST_F(KnownIssueBacklogTest, FirstBurstWithSlowCallbacksFinishesByItsDeadline) {
+  simulation.run_for(2s);
+  refusal_cost = timeout_cost = 10us;
+  submit_to_dead_server(20'000, 1s);
+  wait_for_dead_calls();
+  EXPECT_LT(max_lateness, 150ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lateness, 5ms), "max_lateness");
 }
 
 TEST_F(BacklogExpiryTest, FirstPollAfterAPauseFinishesEveryOverdueCall) {
@@ -196,23 +247,23 @@ TEST_F(BacklogExpiryTest, ExcessRateToManyDeadServersRefusesNoCallToAHealthyOne)
   expect_no_refusal_of_healthy_calls(sessions);
 }
 
-TEST_F(KnownIssueBacklogTest, ExcessRateOverManySessionsIsRefused) {
+TEST_F(BacklogExpiryTest, ExcessRateOverManySessionsIsRefused) {
   const std::vector<Session> sessions = open_dead_sessions(400);
   run_excess_load(sessions);
   EXPECT_GT(refused_count, 100'000);
-  expect_known_lateness(19ms);
+  EXPECT_LT(max_lateness, 5ms);
 }
 
-TEST_F(KnownIssueBacklogTest, ExcessRateIsRefusedBesideALongerQueue) {
+TEST_F(BacklogExpiryTest, ExcessRateIsRefusedBesideALongerQueue) {
   const Session long_session = open_dead_sessions(1).front();
   for (int index = 0; index < 100'000; ++index)
     long_session.call(kEcho, ByteView(), {.timeout = 60s, .wait_for_ready = true},
                       [](const CallResult& /*result*/) {});
   run_load(1000, 100ms);
-  expect_known_lateness(21ms);
+  EXPECT_LT(max_lateness, 5ms);
 }
 
-TEST_F(KnownIssueBacklogTest, ExcessRateToManyAnsweringServersIsRefused) {
+TEST_F(BacklogExpiryTest, ExcessRateToManyAnsweringServersIsRefused) {
   std::vector<Session> sessions(64);
   for (Session& element : sessions) {
     element = client->open_session(add_server(), {.slot_count = 1});
@@ -220,7 +271,7 @@ TEST_F(KnownIssueBacklogTest, ExcessRateToManyAnsweringServersIsRefused) {
   }
   simulation.run_for(10ms);
   run_excess_load(sessions);
-  expect_known_lateness(17ms);
+  EXPECT_LT(max_lateness, 5ms);
 }
 
 TEST_F(BacklogExpiryTest, SmallBacklogDoesNotFailEarly) {

@@ -74,6 +74,7 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   CRPC_ASSERT(call.state == CallState::kQueued && !call.is_transmitted);
   ClientSession& session = *call.session;
   if (has_backlog() && !is_returned) expiry_limiter_.add_call(call);
+  expiry_limiter_.add_deadline(call);
   call.is_returned = is_returned;
   if (call.request_bytes > kMaxSmallMessageBytes) {
     // Returned calls take the next slots, so they do not accumulate over several connections.
@@ -134,6 +135,7 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   if (call.extras != nullptr) prefetch_for_write(call.extras, sizeof(CallExtras));
   unlink_element<DeadlineTag>(call);
   erase_call(other_deadlines_, call);
+  expiry_limiter_.remove_deadline(call);
   --session.queued_count;
   if (--session.peer->queued_count == 0) set_exemption_share(*session.peer, false);
   session.peer->queued_bytes -= call.get_queued_bytes();
@@ -276,6 +278,26 @@ void CallQueues::fail_calls_over_share(const Peer& peer) {
                              "max_queued_calls is {value}, and max_queued_bytes is {limit}",
                              limits.max_queued_calls, limits.max_queued_bytes}});
   }
+}
+
+bool CallQueues::fail_excess_calls(std::size_t max_count, TimePoint now) {
+  if (now < get_excess_check_time()) return false;
+  const ExpiryLimiter::Excess excess = expiry_limiter_.find_excess(now);
+  if (excess.call_count == 0) return false;
+  std::size_t count = 0;
+  const auto fail_calls = [&](auto& calls) {
+    for (auto next = calls.begin(); next != calls.end() && next->deadline <= excess.max_deadline &&
+                                    count < std::min(max_count, excess.call_count);) {
+      if (DetachedCall& call = *next++; ExpiryLimiter::may_fail_early(call, now)) {
+        fail_queued_call(call, describe_excess_calls());
+        ++count;
+      }
+    }
+  };
+  fail_calls(ordered_deadlines_);
+  fail_calls(other_deadlines_);
+  expiry_limiter_.record_early_failures(count, now);
+  return true;
 }
 
 void CallQueues::deliver_failures(TimePoint now) {

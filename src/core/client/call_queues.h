@@ -96,6 +96,17 @@ class CallQueues {
   bool is_over_expiry_limit(const ClientSession& session) const {
     return has_backlog() && expiry_limiter_.is_over_limit(session, context_.clock->get_recent_time());
   }
+  TimePoint get_excess_check_time() const {
+    return has_backlog() ? expiry_limiter_.get_check_time() : TimePoint::max();
+  }
+  /// Fails up to `max_count` calls of ExpiryLimiter::find_excess. Returns whether there is an excess.
+  bool fail_excess_calls(std::size_t max_count, TimePoint now);
+  CallError describe_excess_calls() const {
+    return {Status::kQueueFull,
+            {"the client's session queue is stalled, and the thread could not fail further calls by their "
+             "deadlines: {value} are queued",
+             statistics_.queued_calls}};
+  }
   /// Returns a number that changes whenever a call leaves a queue.
   std::uint64_t get_dequeue_count() const { return dequeue_count_; }
 

@@ -48,12 +48,7 @@ std::optional<CallError> ClientEngine::check_admission(const ClientSession& owne
                                      ? owner.balancer->get_limiting_session()
                                      : owner;
   const std::optional<CallError> error = check_limits(session, request_bytes, call_count);
-  if (error || !is_over_expiry_limit(session)) return error;
-  return CallError{
-      Status::kQueueFull,
-      {"the client's session queue is stalled, and the thread could not fail further calls by their "
-       "deadlines: {value} are queued",
-       context_.statistics.queued_calls}};
+  return error || !is_over_expiry_limit(session) ? error : queues_.describe_excess_calls();
 }
 
 std::optional<CallError> ClientEngine::check_limits(const ClientSession& session, std::size_t request_bytes,
@@ -293,7 +288,7 @@ void ClientEngine::abandon_calls(TimePoint now) {
 
 bool ClientEngine::expire_calls(TimePoint now) {
   const TimePoint first_deadline = queues_.get_next_deadline();
-  if (first_deadline > now) return false;
+  if (first_deadline > now) return queues_.fail_excess_calls(kMaxExpiriesPerPoll, now);
   // After a pause, one poll finishes every overdue call.
   const bool was_paused =
       now - std::max(first_deadline, std::exchange(last_expiry_time_, now)) > kMinPauseDuration;
@@ -385,8 +380,9 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
 
 TimePoint ClientEngine::get_next_deadline() const {
   if (has_commands()) return TimePoint{};
-  return std::min({connections_.get_next_wake_time(), queues_.get_next_deadline(), capacity_check_time_,
-                   down_server_refusal_time_, balancer_check_time_, queues_.get_slabs().get_trim_time()});
+  return std::min({connections_.get_next_wake_time(), queues_.get_next_deadline(),
+                   queues_.get_excess_check_time(), capacity_check_time_, down_server_refusal_time_,
+                   balancer_check_time_, queues_.get_slabs().get_trim_time()});
 }
 
 void ClientEngine::shut_down() {

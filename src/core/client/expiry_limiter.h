@@ -8,15 +8,25 @@
 
 namespace crpc::detail {
 
-/// Admits calls to stalled queues no faster than the thread can later fail them. Queueing a call costs less
-/// than failing it, so the thread would otherwise fall ever further behind their deadlines.
+/// Keeps the queued calls to what the thread can fail by their deadlines, because queueing a call costs less
+/// than failing it. It limits the rate into stalled queues, and selects an excess to fail early.
 class ExpiryLimiter {
  public:
   /// This many calls fail within a few milliseconds, so a shorter backlog is not limited.
   static constexpr std::size_t kExemptCallCount = 2048;
 
+  /// `call_count` calls with deadlines up to `max_deadline` must fail now.
+  struct Excess {
+    std::size_t call_count = 0;
+    TimePoint max_deadline;
+  };
+
   /// Completing `call_count` failed calls, with their callbacks, lasted from `start_time` to `now`.
   void record_failures(std::size_t call_count, TimePoint start_time, TimePoint now) {
+    // A callback may do less for queue_full than for the timeout that the other calls will get.
+    if (std::exchange(has_early_failures_, false) && now < cost_expiry_time_ &&
+        now - start_time < failure_cost_ * static_cast<std::int64_t>(call_count))
+      return;
     if (start_time >= sample_expiry_time_) {
       sample_duration_ = {};
       sample_call_count_ = 0;
@@ -35,9 +45,51 @@ class ExpiryLimiter {
   /// `call` is about to enter the queue of its session.
   void add_call(const Call& call) {
     if (find_stalled_call(*call.session, call.submit_time) == nullptr) return;
-    const Duration cost = call.submit_time < cost_expiry_time_ ? failure_cost_ : kTypicalFailureCost;
-    // The thread has other work while it fails calls.
-    busy_time_ = std::max(busy_time_, call.submit_time) + cost * 3 / 2;
+    busy_time_ = std::max(busy_time_, call.submit_time) + get_cost(kTypicalFailureCost, call.submit_time);
+  }
+  /// Every call that enters a queue, and every one that leaves it.
+  void add_deadline(DetachedCall& call) {
+    if (++deadline_count_ % kCallsPerDeadline != 0) return;
+    insert_call(deadlines_, call);
+    check_time_ = std::min(check_time_, call.submit_time + get_tolerance(call));
+  }
+  void remove_deadline(DetachedCall& call) { erase_call(deadlines_, call); }
+
+  /// Returns when find_excess next has work.
+  TimePoint get_check_time() const { return check_time_; }
+  /// Fails calls as late as possible: even if their server answered now, as many would complete too late.
+  /// The result stays in effect until record_early_failures has counted it.
+  Excess find_excess(TimePoint now) {
+    if (now < check_time_ || excess_.call_count > 0) return excess_;
+    check_time_ = TimePoint::max();
+    const Duration cost = std::max(get_cost(kHighFailureCost, now), Duration(1));
+    TimePoint end_time = now - kMaxLateness;
+    Duration slack = kCostLifetime / 10;
+    std::size_t scanned_count = 0;
+    for (const Call& call : deadlines_) {
+      ++scanned_count;
+      if (!may_fail_early(call, now)) {
+        check_time_ = std::min(check_time_, add_saturating(now, std::max(get_tolerance(call), kMaxLateness)));
+      } else if (end_time += cost * kCallsPerDeadline; call.deadline - end_time < slack) {
+        slack = call.deadline - end_time;
+        excess_.max_deadline = call.deadline;
+      }
+    }
+    check_time_ = std::min(check_time_, now + slack);
+    // The further calls pay for the next scan.
+    if (slack < cost * kCallsPerDeadline)
+      excess_.call_count = static_cast<std::size_t>(kCallsPerDeadline - slack / cost) + scanned_count;
+    return excess_;
+  }
+  /// Zero means that no call of the excess is left.
+  void record_early_failures(std::size_t call_count, TimePoint now) {
+    has_early_failures_ = call_count > 0;
+    excess_.call_count = call_count > 0 ? excess_.call_count - call_count : 0;
+    check_time_ = call_count > 0 ? now : now + kMaxLateness;
+  }
+  /// A queue that moves may still empty in time, so its calls keep half of their timeout.
+  static bool may_fail_early(const Call& call, TimePoint now) {
+    return call.deadline - now < now - call.submit_time || find_stalled_call(*call.session, now) != nullptr;
   }
 
   /// True if `session` must not queue another call at `now`.
@@ -49,9 +101,18 @@ class ExpiryLimiter {
  private:
   static constexpr std::int64_t kSampleCallCount = 256;
   static constexpr Duration kTypicalFailureCost = std::chrono::microseconds(1);
+  /// The first early failures measure the cost. If this guess is too low, they start too late.
+  static constexpr Duration kHighFailureCost = std::chrono::microseconds(2);
   /// Of a cost and of an incomplete sample: the calls of a later stall may have other callbacks.
   static constexpr Duration kCostLifetime = std::chrono::seconds(1);
 
+  static constexpr std::int64_t kCallsPerDeadline = 64;
+  static constexpr Duration kMaxLateness = std::chrono::milliseconds(4);
+
+  /// The thread has other work while it fails calls.
+  Duration get_cost(Duration default_cost, TimePoint now) const {
+    return (now < cost_expiry_time_ ? failure_cost_ : default_cost) * 3 / 2;
+  }
   /// Returns both how long a queue must stand to be stalled, and how much work may then accumulate.
   static Duration get_tolerance(const Call& call) {
     return (std::max(call.deadline, call.submit_time) - call.submit_time) / 10;
@@ -72,6 +133,12 @@ class ExpiryLimiter {
   TimePoint sample_expiry_time_;
   Duration sample_duration_{};
   std::int64_t sample_call_count_ = 0;
+  /// One queued call in kCallsPerDeadline. It has no sequence, so that hook is free.
+  CallSet<SequenceTag, TimePoint, &Call::deadline> deadlines_;
+  std::uint32_t deadline_count_ = 0;
+  TimePoint check_time_ = TimePoint::max();
+  Excess excess_;
+  bool has_early_failures_ = false;
 };
 
 }  // namespace crpc::detail

@@ -1,0 +1,29 @@
+# Failing a backlog just in time
+
+**The problem.** Callbacks run one at a time, so 40,000 queued calls with one deadline and callbacks of 2 us finished up to 80 ms late, against promise 2. A
+[first early expiry](bug-backlog-misses-deadlines.md) treated all queued calls as if they had one deadline, [failed calls that could succeed](bug-backlog-expires-early.md), and was deleted.
+
+**A wrong argument.** That entry rejects every early expiry, because a silent server may return. But a success runs the same callback. If the callbacks of the calls up to some
+deadline need more time than remains, the excess cannot finish in time even if the server answers at once. Failing exactly that excess, as late as possible, loses no call that could have met its deadline.
+
+| Option | Result |
+|---|---|
+| Refuse a burst once its server is silent | Not built. It refuses calls that a server would answer after a restart. |
+| Count the queued calls per millisecond of deadline | Not built. It costs every queued call a lookup, and cannot tell a stalled queue from one that moves. |
+| **Index one queued call in 64 by deadline, and scan that index when its slack has passed** | Chosen. A backlog that fits its deadlines is scanned about ten times per timeout. |
+
+The scan takes 1.5 times the measured cost per call, as the admission of stalled queues does, so up to a third of the early failures are unnecessary. A call counts only if its queue is stalled or it has spent half of its
+timeout: a feasible burst to a healthy server drains faster than the assumed cost. Early failures have the status `queue_full`, so a `timeout` still means that the deadline has come.
+
+| In virtual time, callbacks of 2 us | Worst lateness before | After |
+|---|---|---|
+| 40,000 calls with one deadline | about 80 ms | under 5 ms |
+| 1M calls/s with a timeout of 100 ms, in four shapes | up to 17 to 21 ms | under 5 ms |
+
+A tolerance of 2 ms failed 542 calls of a feasible load, in which 900 calls had one deadline. It is 4 ms.
+
+**Two tests contradicted each other.** For the same 40,000 calls, one required a lateness under 5 ms, and `BurstWaitsUntilItsDeadlineAndThenBlocksNoOtherServer` that no call ends before the deadline. The callbacks need 80 ms.
+The promise allows an early failure, so the second now requires that none ends over 120 ms early, and a new test that a server which returns after 750 ms answers the whole burst.
+
+**Still open.** Until a thread has measured its callbacks, it assumes 3 us. With 10 us, the first burst of 20,000 calls is 140 ms late. Failing a few calls at half of their timeout would measure the cost in time, but
+would fail those calls in every long restart, also where all callbacks are fast.
