@@ -25,5 +25,8 @@ A tolerance of 2 ms failed 542 calls of a feasible load, in which 900 calls had 
 **Two tests contradicted each other.** For the same 40,000 calls, one required a lateness under 5 ms, and `BurstWaitsUntilItsDeadlineAndThenBlocksNoOtherServer` that no call ends before the deadline. The callbacks need 80 ms.
 The promise allows an early failure, so the second now requires that none ends over 120 ms early, and a new test that a server which returns after 750 ms answers the whole burst.
 
-**Still open.** Until a thread has measured its callbacks, it assumes 3 us. With 10 us, the first burst of 20,000 calls is 140 ms late. Failing a few calls at half of their timeout would measure the cost in time, but
+**The first backlog.** Before a thread has run a callback, fast and slow ones look the same. It assumes 3 us, and its first 256 early failures measure the cost. Those calls are lost even if the
+callbacks are fast, so `EachOfManyQueuedCallsTimesOutAtItsDeadline` now lets 256 calls time out before its 250,000. Without the guess, the first outage of every process would be late.
+
+**Still open.** The guess can be too low. With 10 us, the first burst of 20,000 calls is 140 ms late. Failing a few calls at half of their timeout would measure the cost in time, but
 would fail those calls in every long restart, also where all callbacks are fast.

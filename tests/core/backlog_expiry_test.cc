@@ -170,8 +170,20 @@ TEST_F(BacklogExpiryTest, BurstBehindASlowServerFinishesByItsDeadline) {
   EXPECT_LT(client->get_endpoint().get_time() - deadline, 5ms);
 }
 
+TEST_F(BacklogExpiryTest, FirstBurstWithFastCallbacksLosesOnlyASample) {
+  client = &add_client();
+  dead_session = open_dead_sessions(1).front();
+  timeout_cost = 0us;
+  submit_to_dead_server(150'000, 1s);
+  wait_for_dead_calls();
+  EXPECT_LE(refused_count, 256);
+  EXPECT_GE(min_lateness, 0ms);
+  EXPECT_LT(max_lateness, 1ms);
+}
+
 TEST_F(BacklogExpiryTest, FirstBurstMeasuresItsCallbacksInTime) {
-  simulation.run_for(2s);
+  client = &add_client();
+  dead_session = open_dead_sessions(1).front();
   refusal_cost = 2us;
   submit_to_dead_server(40'000, 1s);
   wait_for_dead_calls();

@@ -250,6 +250,11 @@ TEST_F(ProgressTest, EachOfManyQueuedCallsTimesOutAtItsDeadline) {
   constexpr std::uint32_t kCallCount = 250'000;
   start_nodes({}, {}, {.max_queued_calls = kCallCount});
   server->pause();
+  // These show the endpoint that its callbacks take no time. It would otherwise fail some calls to find out.
+  constexpr std::uint32_t kSampleCount = 256;
+  for (std::uint32_t index = 0; index < kSampleCount; ++index)
+    session.call(kEcho, ByteView(), {.timeout = 1ms}, [](const CallResult& /*result*/) {});
+  simulation.run_for(2ms);
   Duration max_error{};
   for (std::uint32_t index = 0; index < kCallCount; ++index) {
     const Duration timeout = 1s + index * 7919 % 100'000 * 1us;
@@ -258,7 +263,7 @@ TEST_F(ProgressTest, EachOfManyQueuedCallsTimesOutAtItsDeadline) {
                    max_error = std::max(max_error, std::chrono::abs(simulation.get_time() - deadline));
                  });
   }
-  wait_until([&] { return get_client_statistics().calls_failed == kCallCount; });
+  wait_until([&] { return get_client_statistics().calls_failed == kSampleCount + kCallCount; });
   EXPECT_LT(max_error, 1us);
 }
 

@@ -76,7 +76,8 @@ struct StateHolder {
   detail::ReplicatedState state{machine, statistics};
   std::promise<std::string> failure;
   detail::SnapshotContext context{
-      state, statistics, true, [] {}, [this](const std::string& reason) { failure.set_value(reason); }, {}};
+      state, statistics, true, {}, [] {}, [this](const std::string& reason) { failure.set_value(reason); },
+      {}};
 };
 
 std::string make_small_snapshot() {

@@ -39,7 +39,8 @@ class ExpiryLimiter {
     sample_expiry_time_ = {};
     // The lower of two samples excludes one that spans a preemption.
     failure_cost_ = std::min(cost, std::exchange(last_cost_, cost));
-    cost_expiry_time_ = now + kCostLifetime;
+    // An excess that rests on a guess is void.
+    if (std::exchange(cost_expiry_time_, now + kCostLifetime) <= now) excess_ = {};
   }
 
   /// `call` is about to enter the queue of its session.
@@ -62,7 +63,7 @@ class ExpiryLimiter {
   Excess find_excess(TimePoint now) {
     if (now < check_time_ || excess_.call_count > 0) return excess_;
     check_time_ = TimePoint::max();
-    const Duration cost = std::max(get_cost(kHighFailureCost, now), Duration(1));
+    const Duration cost = std::max(get_cost(std::min(failure_cost_, kHighFailureCost), now), Duration(1));
     TimePoint end_time = now - kMaxLateness;
     Duration slack = kCostLifetime / 10;
     std::size_t scanned_count = 0;
@@ -127,7 +128,7 @@ class ExpiryLimiter {
 
   /// When the thread would be done if it failed each call to a stalled queue at its submission.
   TimePoint busy_time_;
-  Duration failure_cost_ = kTypicalFailureCost;
+  Duration failure_cost_ = kHighFailureCost;
   TimePoint cost_expiry_time_;
   Duration last_cost_ = Duration::max();
   TimePoint sample_expiry_time_;
