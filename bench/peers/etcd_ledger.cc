@@ -18,6 +18,7 @@ namespace bench {
 namespace {
 
 constexpr int kMaxEventsPerPoll = 64;
+constexpr int kMaxAuditAttempts = 10;
 constexpr const char* kRangeMethod = "/etcdserverpb.KV/Range";
 constexpr const char* kPutMethod = "/etcdserverpb.KV/Put";
 constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
@@ -31,6 +32,9 @@ std::vector<Channel> open_channels(const std::vector<std::string>& replicas) {
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);  // Each channel has its own connection.
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  // These set TCP_USER_TIMEOUT. A cancelled call does not finish while its write to a dead member is blocked.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
   arguments.SetMaxReceiveMessageSize(-1);
   std::vector<Channel> channels;
   for (const std::string& address : replicas) {
@@ -177,13 +181,20 @@ class EtcdClient final : public PeerClient {
 };
 
 /// Returns how many accounts lack an update that a response has shown.
-std::uint64_t audit_accounts(const Channel& channel, const Revisions& revisions) {
+std::uint64_t audit_accounts(const std::vector<Channel>& channels, const PrimaryWatcher& watcher,
+                             const Revisions& revisions) {
   etcd::Request request;
   request.set_key("0");
   request.set_value_or_range_end(":");  // It follows the digits.
-  const auto response =
-      call_blocking<etcd::Response>(channel, kRangeMethod, request, std::chrono::seconds(60));
-  if (!response) throw crpc::Error("etcd's leader did not return the accounts within 60 s");
+  std::optional<etcd::Response> response;
+  // A read fails if the leader changes meanwhile.
+  for (int attempt_count = 0; !response; ++attempt_count) {
+    if (attempt_count == kMaxAuditAttempts)
+      throw crpc::Error(fmt::format("etcd did not return the accounts in {} attempts", attempt_count));
+    if (attempt_count > 0) std::this_thread::sleep_for(std::chrono::seconds(1));
+    response = call_blocking<etcd::Response>(channels[watcher.get_primary_index()], kRangeMethod, request,
+                                             std::chrono::seconds(10));
+  }
   std::vector<std::int64_t> stored_revisions(revisions.size());
   for (const etcd::KeyValue& entry : response->entries()) {
     if (const auto account = decode_account(entry)) stored_revisions.at(*account) = entry.mod_revision();
@@ -209,7 +220,7 @@ nlohmann::json run_load(const ledger::LoadOptions& options, const std::vector<st
   nlohmann::json result = run_load_threads(options, [&](LoadDriver& driver) {
     return std::make_unique<EtcdClient>(driver, replicas, watcher, revisions);
   });
-  result["wrong_accounts"] = audit_accounts(channels[watcher.get_primary_index()], revisions);
+  result["wrong_accounts"] = audit_accounts(channels, watcher, revisions);
   return result;
 }
 
