@@ -164,9 +164,10 @@ def measure_systems(
         run = run_crpc if configuration.program is Program.CRPC else run_peer
         return run(benchmark.environment, configuration, metrics[0] == "gap_us")
 
-    cpu_count = next(iter(systems.values())).server_threads
+    thread_count = REPLICA_COUNT * next(iter(systems.values())).server_threads
+    cpu_count = min(thread_count, benchmark.get_max_server_threads())
     table = Table(
-        f"{title}; {cpu_count} CPUs per replica",
+        f"{title}; the three replicas have {cpu_count} CPUs",
         [*metrics, "failure_fraction", "wrong_accounts"],
         benchmark.measure_rows(systems, run_system),
     )
