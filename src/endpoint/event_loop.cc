@@ -209,7 +209,9 @@ bool EventLoop::poll_once() {
   waker_->prepare_poll();
   const TimePoint start_time = context_.clock->get_time();
   if (pool_thread_) pool_thread_->end_wait(start_time);
-  const auto count_calls = [this] { return statistics_->calls_succeeded + statistics_->handlers_run; };
+  const auto count_calls = [this] {
+    return statistics_->calls_succeeded + statistics_->handlers_run + task_call_count_;
+  };
   const std::uint64_t previous_call_count = count_calls();
   bool has_work = run_continuations();
   TimePoint now = has_work ? context_.clock->get_time() : start_time;

@@ -87,6 +87,9 @@ class EventLoop {
   /// Replaces Tuning::busy_poll.
   void set_busy_poll(bool is_enabled) { options_.tuning.busy_poll = is_enabled; }
 
+  /// For a task that has done the work of `call_count` calls. The thread may spin as if it had received them.
+  void record_task_calls(std::uint64_t call_count) { task_call_count_ += call_count; }
+
   ClientEngine& get_client() { return client_; }
   std::shared_ptr<const Statistics> share_statistics() const { return statistics_; }
   /// Accompanies all new work but a submission, because a foreign loop may wait for an outdated deadline.
@@ -155,6 +158,7 @@ class EventLoop {
   TimePoint busy_start_time_ = TimePoint::max();
   TimePoint poll_time_;
   IdleWaiter idle_waiter_;
+  std::uint64_t task_call_count_ = 0;
   MemoryTrimmer memory_trimmer_;
   bool is_polling_ = false;
   /// The application may watch only the main socket.

@@ -6,6 +6,7 @@
 
 #include "crpc/replication/sharded_session.h"
 #include "endpoint/default_log.h"
+#include "endpoint/event_loop.h"
 #include "util/exception_text.h"
 
 namespace crpc::replication::detail {
@@ -170,9 +171,13 @@ TimePoint LogThread::advance_log(TimePoint now) {
   update_serving_period(now);
   TimePoint next_time = TimePoint::max();
   if (!snapshots_.is_state_lent) {
+    const std::uint64_t previous_count = statistics_.commands_applied + statistics_.queries_run;
     serving_.begin_work(now);
     if (pipeline_.apply_entries(now)) next_time = TimePoint{};
     serving_.end_work(endpoint_.get_time());
+    // A wake-up of this thread would delay every call of the next entry.
+    crpc::detail::EventLoop::get_loop(endpoint_).record_task_calls(statistics_.commands_applied +
+                                                                   statistics_.queries_run - previous_count);
     update_serving_period(now);
   }
   if (!snapshots_.is_state_lent && pipeline_.is_serving()) {
