@@ -16,6 +16,12 @@ struct SnapshotHeader {
   std::uint64_t applied_count = 0;
 };
 
+// The other replicas apply the command, so this one cannot refuse it.
+[[noreturn, gnu::cold]] void exit_after_log_error() {
+  log_message(fmt::system_error(errno, "exiting: cannot extend the execution log").what());
+  std::_Exit(1);
+}
+
 void set_result(crpc::replication::Operation& operation, const Response& response) {
   const AccountResult result{response.balance, static_cast<std::uint8_t>(response.outcome)};
   std::memcpy(operation.allocate_result(sizeof result).data(), &result, sizeof result);
@@ -28,13 +34,10 @@ AccountStateMachine::AccountStateMachine(AccountTable& accounts, ExecutionLog* e
   if (execution_log != nullptr) log_writer_.emplace(*execution_log);
 }
 
-Request AccountStateMachine::begin_operation(const crpc::replication::Operation& operation) const {
+inline Request AccountStateMachine::begin_operation(const crpc::replication::Operation& operation) const {
   const auto command = load_value<AccountCommand>(operation.get_input());
-  if (log_writer_ && !log_writer_->append_call_id(command.call_id)) [[unlikely]] {
-    // The other replicas apply this command, so this one cannot refuse it.
-    log_message(fmt::system_error(errno, "exiting: cannot extend the execution log").what());
-    std::_Exit(1);
-  }
+  if (log_writer_ && !log_writer_->append_call_id(command.call_id)) [[unlikely]]
+    exit_after_log_error();
   return {command.call_id, command.account, command.amount, command.operation};
 }
 

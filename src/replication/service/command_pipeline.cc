@@ -5,9 +5,9 @@
 namespace crpc::replication::detail {
 namespace {
 
-/// While entries are in flight, the next leaves this long after the last, plus the time to apply the last. So
-/// the fixed cost of an entry takes a smaller part of the thread as the load grows.
-constexpr Duration kGatherInterval = std::chrono::microseconds(100);
+/// While entries are in flight, the next leaves this long after the last. A busy thread is later than that,
+/// so the fixed cost of an entry takes a smaller part of it as the load grows.
+constexpr Duration kGatherInterval = std::chrono::microseconds(50);
 /// Otherwise each exchange in the last entry but the first adds this much, up to that interval. So a lone
 /// call leaves at once, and a fast commit does not make a busy shard send many small entries.
 constexpr Duration kGatherDelayPerExchange = std::chrono::microseconds(20);
@@ -56,7 +56,8 @@ void CommandPipeline::refuse_batches() {
 
 void CommandPipeline::publish_backlog() {
   std::size_t call_count = call_count_;
-  if (gather_signal_.is_raised()) {
+  // Otherwise the rings hold only the calls of one interval, and reading each would miss the cache.
+  if (gather_signal_.is_raised() && (was_group_full_ || !consensus_.can_append())) {
     for (const BatchRing* ring : rings_) call_count += ring->count_waiting_calls();
   }
   serving_.set_full_batch_call_count(speed_.get_full_call_count());
@@ -109,7 +110,8 @@ void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   const auto [record_bytes, call_count, exchange_count, is_full] = take_batches();
   const std::size_t batch_count = taken_batches_.size() - first_index;
   if (batch_count == 0) return;
-  busy_gather_time_ = is_full ? now : now + kGatherInterval + speed_.estimate_time(call_count);
+  was_group_full_ = is_full;
+  busy_gather_time_ = is_full ? now : now + kGatherInterval;
   idle_gather_time_ = std::min(
       busy_gather_time_, now + kGatherDelayPerExchange * static_cast<Duration::rep>(exchange_count - 1));
   const auto first_batch = taken_batches_.end() - static_cast<std::ptrdiff_t>(batch_count);

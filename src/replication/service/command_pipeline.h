@@ -117,6 +117,7 @@ class CommandPipeline {
   /// When the next group is due, while another is in flight and otherwise.
   TimePoint busy_gather_time_;
   TimePoint idle_gather_time_;
+  bool was_group_full_ = false;
   ApplySpeed speed_;
   /// The last reading of the clock in apply_entries.
   TimePoint time_;
