@@ -41,6 +41,8 @@ class Configuration:
     backup_threads: int = 2
     # If set, a backup's threads share this many CPUs. See Trial.exchange_cpus.
     backup_cpu_count: int | None = None
+    # Replaces `one_way_delay_us` for the backups, and so lengthens the round trip between replicas.
+    backup_delay_us: float | None = None
     has_disks: bool = False
     # The store is etcd, whose TCP packets are dropped with the probability `loss`.
     uses_etcd: bool = False

@@ -97,9 +97,12 @@ class Trial:
         self._server_configurations = [configuration] * configuration.server_count
         if configuration.is_replicated:
             backup = replace(configuration, server_threads=configuration.backup_threads, busy_poll=False)
+            if configuration.backup_delay_us:
+                backup = replace(backup, one_way_delay_us=configuration.backup_delay_us)
             self._server_configurations += [backup] * (REPLICA_COUNT - 1)
         self._shard_directory = Path()
         self._store = ""
+        self._backup_cores: float | None = None
         self._neighbor_server_index = 0
         if self._neighbor and configuration.neighbor_has_server:
             self._neighbor_server_index = len(self._server_configurations)
@@ -129,16 +132,14 @@ class Trial:
             self._start_servers()
             initial_peak_bytes = self.servers[0].read_memory_bytes("VmHWM")
             initial_counters = network.read_counters()
-            initial_cpu_seconds = self._read_backup_cpu_seconds()
             self.load_result, *neighbor_results = self._run_load_processes(on_start)
             counters = network.read_counter_increase(initial_counters)
             time.sleep(configuration.idle_seconds)
             for server in self.servers.values():
                 server.check_running()
             metrics = extract_metrics(self.load_result, counters)
-            if configuration.is_replicated:
-                cpu_seconds = self._read_backup_cpu_seconds() - initial_cpu_seconds
-                metrics["backup_cores"] = cpu_seconds / (self.seconds + configuration.warmup_seconds)
+            if self._backup_cores is not None:
+                metrics["backup_cores"] = self._backup_cores
             metrics.update(
                 server_rss_growth_bytes=self.servers[0].read_memory_bytes("VmHWM") - initial_peak_bytes,
                 server_rss_retained_bytes=self.servers[0].read_memory_bytes("VmRSS") - initial_peak_bytes,
@@ -213,8 +214,13 @@ class Trial:
     def _get_store_flags(self) -> Flags:
         return {"store": self._store, "service": REPLICATED_SERVICE}
 
-    def _read_backup_cpu_seconds(self) -> float:
-        return self.servers[REPLICA_COUNT - 1].read_cpu_seconds() if self.configuration.is_replicated else 0
+    def _measure_backup_cores(self, warmup_seconds: float) -> float:
+        """Covers the second half of a load that has just been started, because it first has to connect."""
+        backup = self.servers[REPLICA_COUNT - 1]
+        time.sleep(warmup_seconds + self.seconds / 2)
+        start_time, start_cpu_seconds = time.monotonic(), backup.read_cpu_seconds()
+        time.sleep(self.seconds / 2)
+        return (backup.read_cpu_seconds() - start_cpu_seconds) / (time.monotonic() - start_time)
 
     def _get_credential_flags(self, configuration: Configuration) -> Flags:
         is_encrypted = configuration.is_encrypted
@@ -298,6 +304,8 @@ class Trial:
         if on_start:
             time.sleep(max(0.0, start_time - time.monotonic()))
             on_start()
+        if self.configuration.is_replicated and not is_scheduled:
+            self._backup_cores = self._measure_backup_cores(warmup_seconds)
         results: list[LoadResult] = []
         for load, expected_time in loads:
             load.wait_for_success(self.seconds + EXIT_TIMEOUT_SECONDS)
