@@ -156,6 +156,24 @@ TEST_F(HeldCall, InlineCallOfTheSameConnectionDoesNotWait) {
   EXPECT_THAT(held_call.completions, IsEmpty());
 }
 
+// A held call reserves more memory than a deferred one uses.
+TEST_F(HeldCall, ShortStallDefersNoCallOfABacklog) {
+  start_service();
+  for (int index = 0; index < 200; ++index) submit_call(kCustom, "debit");
+  wait_until([&] { return execution_count == 200; });
+  const std::uint64_t held_bytes = get_server_statistics().server_memory_bytes;
+  simulation.run_for(40ms);
+  EXPECT_EQ(get_server_statistics().server_memory_bytes, held_bytes);
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_THAT(run_call(kEcho, "inline"), HasResponse("inline"));
+  EXPECT_LT(simulation.get_time() - start_time, 200us);
+  simulation.run_for(20ms);
+  EXPECT_LT(get_server_statistics().server_memory_bytes, held_bytes * 9 / 10);
+  get_holder().commit_calls();
+  for (std::size_t index = 0; index < 200; ++index)
+    EXPECT_THAT(wait_for_completion(calls[index]), HasResponse("debit"));
+}
+
 TEST_F(HeldCall, LateCommitKeepsTheConnection) {
   start_service();
   const TrackedCall& call = start_call("late", {.timeout = 10ms});

@@ -281,13 +281,10 @@ void HeldCallQueue::send_answers() {
 }
 
 void HeldCallQueue::defer_late_calls(TimePoint receive_horizon) {
-  const auto has_late_call = [&] {
-    return !runs_.empty() && runs_.front().hold_time + kMaxHoldDuration <= receive_horizon;
-  };
-  if (!has_late_call()) return;
+  if (receive_horizon < get_late_time()) return;
   Deferred* deferred = nullptr;
   const Handler defer_call = [&deferred](ServerCall call) { deferred->call = std::move(call); };
-  while (has_late_call()) {
+  while (!runs_.empty() && get_late_time() <= receive_horizon) {
     const Run& run = runs_.front();
     const HeldCallId id = run.first_id + static_cast<HeldCallId>(std::countr_zero(run.held_mask));
     deferred = &deferred_calls_.emplace(id, Deferred{run.connection_id, {}}).first->second;

@@ -18,6 +18,10 @@ class HeldCallQueue final : public HeldCalls {
   /// A longer wait would delay the acks of the connection's other calls, and its client would suspect the
   /// server. It exceeds a commit across zones, or with a sync of a solid-state disk.
   static constexpr Duration kMaxHoldDuration = std::chrono::milliseconds(5);
+  /// Applies while a CallHolder has over kMaxLateCallCount calls. Deferring them would multiply the cost of
+  /// its stall.
+  static constexpr Duration kMaxBacklogHoldDuration = std::chrono::milliseconds(50);
+  static constexpr HeldCallId kMaxLateCallCount = 64;
 
   HeldCallQueue(CoreContext& context, ServerMemory& memory, ConnectionTable& connections,
                 ReplyWriter& replies, AdmissionController& admission, MethodSet& methods, InlineCall& call,
@@ -52,10 +56,7 @@ class HeldCallQueue final : public HeldCalls {
     defer_late_calls(receive_horizon);
     return true;
   }
-  TimePoint get_next_deadline() const {
-    if (get_signal()->is_raised()) return TimePoint{};
-    return runs_.empty() ? TimePoint::max() : runs_.front().hold_time + kMaxHoldDuration;
-  }
+  TimePoint get_next_deadline() const { return get_signal()->is_raised() ? TimePoint{} : get_late_time(); }
 
  private:
   /// Calls of one packet with consecutive ids and sequences, and equal parameters.
@@ -78,6 +79,11 @@ class HeldCallQueue final : public HeldCalls {
     ServerCall call;
   };
 
+  TimePoint get_late_time() const {
+    if (runs_.empty()) return TimePoint::max();
+    const bool has_backlog = get_holder() != nullptr && next_id_ - runs_.front().first_id > kMaxLateCallCount;
+    return runs_.front().hold_time + (has_backlog ? kMaxBacklogHoldDuration : kMaxHoldDuration);
+  }
   /// Returns the state of the connection whose reply is open.
   HeldCallState& get_state() const;
   HeldCallId hold_inline_call();
