@@ -63,7 +63,7 @@ struct CallOptions {
 
 namespace detail {
 
-/// The slots of a session whose `slot_count` is zero, without and with the most deferred calls.
+/// The slots of a session whose `slot_count` is zero, at least and at most.
 inline constexpr std::uint32_t kDefaultSlotCount = 32;
 inline constexpr std::uint32_t kMaxDefaultSlotCount = 1024;
 
@@ -86,9 +86,9 @@ enum class BalancingPolicy : std::uint8_t {
 };
 
 struct SessionOptions {
-  /// Calls in flight: 1 to 4,096. A lower limit of the server applies instead. Zero selects 32, plus one for
-  /// each call that the server has deferred, up to 1,024; a gateway's calls to a stalled backend then block
-  /// no others.
+  /// Calls in flight: 1 to 4,096. A lower limit of the server applies instead. Zero selects 32 to 1,024:
+  /// one more for each call that the server has deferred, so that a gateway's calls to a stalled backend
+  /// block no others, and more while calls are queued and the server answers promptly.
   std::uint32_t slot_count = 0;
   /// Fragments in flight: `slot_count` to 65,535. Each slot owns one credit, and large messages share
   /// the rest. Zero selects `slot_count` + 1,024. A lower limit of the server applies instead. If this is

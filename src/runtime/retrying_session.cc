@@ -19,8 +19,8 @@ namespace crpc {
 namespace detail {
 
 /// Submits the first attempt of a call as a plain call, which costs no copy and no allocation. The call gets
-/// a RetriedCall only if that attempt is not executed: the session then *adopts* it. A call with
-/// `on_resolution`, with timing or of a stream has one from the start (journal/retries-without-copies.md).
+/// a RetriedCall only if that attempt is not executed: the session then *adopts* it. A timed call, or that of
+/// a stream, has one from the start (journal/retries-without-copies.md).
 class RetryingSession final : public RedirectableSession, public RetryHandler {
  public:
   RetryingSession(const Session& session, const RetryOptions& options,
@@ -46,8 +46,7 @@ class RetryingSession final : public RedirectableSession, public RetryHandler {
     if (callback) budget_->record_call();
     if (NameState::get_change_count() != name_change_count_.load(std::memory_order_relaxed)) [[unlikely]] {
       record_name_change();
-    } else if (!options.on_resolution && !options.record_timing &&
-               submission.stream_role == StreamRole::kNone) {
+    } else if (!options.record_timing && submission.stream_role == StreamRole::kNone) {
       const Submission attempt{.method = submission.method,
                                .request = submission.request,
                                .storage = submission.storage,
@@ -106,13 +105,17 @@ class RetryingSession final : public RedirectableSession, public RetryHandler {
         .request = call.get_request(),
         .storage = call.request_bytes > kMaxSmallMessageBytes ? &message->body : nullptr,
         .submit_time = call.submit_time};
-    const CallOptions options{.timeout = Duration::max(),
-                              .deadline = call.deadline,
-                              .priority = call.priority,
-                              .metadata = MetadataView(metadata),
-                              .wait_for_ready = call.waits_for_ready};
+    CallOptions options{.timeout = Duration::max(),
+                        .deadline = call.deadline,
+                        .priority = call.priority,
+                        .metadata = MetadataView(metadata),
+                        .wait_for_ready = call.waits_for_ready};
     try {
-      if (completion.execution == Execution::kUnknown) call.extras = queues.create_extras({});
+      if (call.extras != nullptr) {
+        options.on_resolution = call.extras->on_resolution;
+      } else if (completion.execution == Execution::kUnknown) {
+        call.extras = queues.create_extras({}, nullptr);
+      }
       RetriedCall& adopted_call = store_first_attempt(submission, options, call.id, call.callback);
       if (call.extras != nullptr) call.extras->on_resolution = make_resolution_callback(adopted_call);
     } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the call ends with `completion`.

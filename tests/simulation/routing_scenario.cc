@@ -141,7 +141,7 @@ class RoutingScenario {
 
   CallId submit_call(const SessionEntry& entry, Duration timeout,
                      std::function<void(const CallResult&)> observer) {
-    // Without on_resolution, a retrying session takes over a call only after its first attempt.
+    // Without on_resolution, the calls of a retrying session share their extras.
     const bool awaits_resolution = !entry.is_retrying || ++retrying_call_count_ % 2 == 0;
     const std::size_t index = history_.add_call(
         entry.shard, simulation_.get_time() + timeout + (entry.is_retrying ? kResolutionTimeout : 0ns),

@@ -33,8 +33,8 @@ struct Submission {
   TimePoint submit_time{};          ///< The start of the timeout. The default is the current time.
   StreamRole stream_role = StreamRole::kNone;
   bool is_retry = false;  ///< An earlier attempt has failed, so another address is preferred.
-  /// Takes over the call unless it is executed. It excludes `on_resolution` and `record_timing`. A backend
-  /// may return the id zero for such a call, and has then not taken its callback.
+  /// Takes over the call unless it is executed. It excludes `record_timing`. A backend may return the id zero
+  /// for such a call, and has then not taken its callback.
   RetryHandler* retry_handler = nullptr;
 };
 

@@ -49,14 +49,16 @@ enum class CallState : std::uint8_t {
 /// State that most calls do not need.
 struct CallExtras {
   std::function<void(const CallResult&)> on_resolution;
-  CallTiming timing;
+  CallTiming timing{};
   /// For a timed call: the server has sent PENDING, and a TIMING frame.
   bool is_deferred = false;
   bool has_server_timing = false;
+  RetryHandler* retry_handler = nullptr;
 };
 
 /// Takes over the calls of a retrying session whose first attempt is not executed, so that the others need no
-/// state of their own. Until then, it is the `extras` of them all. Only the endpoint's thread uses it.
+/// state of their own. Until then, it is the `extras` of those without `on_resolution`. Only the endpoint's
+/// thread uses it.
 class alignas(64) RetryHandler : public CallExtras, public boost::intrusive_ref_counter<RetryHandler> {
  public:
   virtual ~RetryHandler() = default;
@@ -108,6 +110,7 @@ struct Call {
         parameter_flags(make_parameter_flags(call)),
         is_stream_call(call.submission.stream_role != StreamRole::kNone),
         has_retry_handler(call.submission.retry_handler != nullptr),
+        has_shared_extras(has_retry_handler && !call.options.on_resolution),
         priority(call.options.priority),
         is_oldest_stream_chunk(call.submission.stream_role == StreamRole::kOldestChunk),
         waits_for_ready(call.options.wait_for_ready),
@@ -145,6 +148,8 @@ struct Call {
   bool awaits_resolution() const { return extras != nullptr && (has_retry_handler || extras->on_resolution); }
   RetryHandler& take_retry_handler() {
     has_retry_handler = false;
+    if (!has_shared_extras) return *extras->retry_handler;
+    has_shared_extras = false;
     return static_cast<RetryHandler&>(*std::exchange(extras, nullptr));
   }
   bool is_timed() const { return (parameter_flags & CallParameters::kTimingFlag) != 0; }
@@ -173,8 +178,10 @@ struct Call {
   std::uint16_t parameter_flags = 0;
   CallState state : 4 = CallState::kQueued;
   bool is_stream_call : 1 = false;
-  /// `extras` is a RetryHandler, for which the call keeps its request and metadata until report_outcome.
+  /// The call keeps its request and metadata for a RetryHandler, until report_outcome.
   bool has_retry_handler : 1 = false;
+  /// `extras` is that handler.
+  bool has_shared_extras : 1 = false;
   /// `request` points into a block of a CallWindow.
   bool is_in_block : 1 = false;
   Priority priority : 2 = Priority::kNormal;

@@ -124,7 +124,7 @@ DetachedCall& CallExchange::split_call(DetachedCall& call) {
   moved_call.has_copy_credit = false;
   call.is_completed = true;
   call.extras = nullptr;
-  call.has_retry_handler = false;
+  call.has_retry_handler = call.has_shared_extras = false;
   ++call.session->reference_count;
   return moved_call;
 }

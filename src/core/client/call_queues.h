@@ -24,13 +24,14 @@ class CallQueues {
   /// The result still refers to the caller's request. If it throws, `call` keeps its callback.
   [[gnu::always_inline]] Call make_call(const NewCall& call) {
     RetryHandler* const handler = call.submission.retry_handler;
-    CallExtras* const extras =
-        call.options.on_resolution || call.options.record_timing ? create_extras(call.options) : handler;
+    CallExtras* const extras = call.options.on_resolution || call.options.record_timing
+                                   ? create_extras(call.options, handler)
+                                   : handler;
     if (handler != nullptr) handler->add_call();
     ++call.session.reference_count;
     return {call, extras};
   }
-  CallExtras* create_extras(const CallOptions& options);
+  CallExtras* create_extras(const CallOptions& options, RetryHandler* handler);
   /// As make_call, on the heap and with its own request and metadata. Throws std::bad_alloc, also if the
   /// backlog would take the memory that the calls in progress need.
   DetachedCall& make_detached_call(const NewCall& call);
@@ -134,11 +135,11 @@ class CallQueues {
   /// and nothing more is reported afterwards.
   [[gnu::always_inline]] void report_outcome(Call& call, const Completion& completion, bool is_final,
                                              TimePoint now) {
-    if (call.has_retry_handler ? completion.execution != Execution::kExecuted
+    if (call.has_shared_extras ? completion.execution != Execution::kExecuted
                                : call.extras != nullptr || call.is_completed) [[unlikely]]
       return report_with_extras(call, completion, is_final, now);
     run_callback(call, completion, now);
-    if (call.has_retry_handler) call.take_retry_handler().remove_call();
+    if (call.has_shared_extras) call.take_retry_handler().remove_call();
   }
   /// True if the callback of `call`, which has a small response, is to run after the next transmissions. The
   /// slots limit such a session to one batch per round trip, so the thread would otherwise run the callbacks
