@@ -20,7 +20,7 @@ timeout: a feasible burst to a healthy server drains faster than the assumed cos
 | 40,000 calls with one deadline | about 80 ms | under 5 ms |
 | 1M calls/s with a timeout of 100 ms, in four shapes | up to 17 to 21 ms | under 5 ms |
 
-A tolerance of 2 ms failed 542 calls of a feasible load, in which 900 calls had one deadline. It is 4 ms.
+The first version also counted the slack of calls that expire on time, and so scanned every 4 ms: 9% of an overloaded generator thread. A tolerance of 2 ms failed 542 calls of a feasible load, in which 900 calls had one deadline. It is 4 ms.
 
 **Two tests contradicted each other.** For the same 40,000 calls, one required a lateness under 5 ms, and `BurstWaitsUntilItsDeadlineAndThenBlocksNoOtherServer` that no call ends before the deadline. The callbacks need 80 ms.
 The promise allows an early failure, so the second now requires that none ends over 120 ms early, and a new test that a server which returns after 750 ms answers the whole burst.

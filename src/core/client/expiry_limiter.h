@@ -52,7 +52,7 @@ class ExpiryLimiter {
   void add_deadline(DetachedCall& call) {
     if (++deadline_count_ % kCallsPerDeadline != 0) return;
     insert_call(deadlines_, call);
-    check_time_ = std::min(check_time_, call.submit_time + get_tolerance(call));
+    schedule_check(call, call.submit_time);
   }
   void remove_deadline(DetachedCall& call) { erase_call(deadlines_, call); }
 
@@ -64,17 +64,24 @@ class ExpiryLimiter {
     if (now < check_time_ || excess_.call_count > 0) return excess_;
     check_time_ = TimePoint::max();
     const Duration cost = std::max(get_cost(std::min(failure_cost_, kHighFailureCost), now), Duration(1));
-    TimePoint end_time = now - kMaxLateness;
+    // When the calls so far would have failed: all from now on, and each from its deadline on.
+    TimePoint early_end_time = now;
+    TimePoint end_time = now;
     Duration slack = kCostLifetime / 10;
     std::size_t scanned_count = 0;
     for (const Call& call : deadlines_) {
+      if (call.deadline == TimePoint::max()) break;
       ++scanned_count;
       if (!may_fail_early(call, now)) {
-        check_time_ = std::min(check_time_, add_saturating(now, std::max(get_tolerance(call), kMaxLateness)));
-      } else if (end_time += cost * kCallsPerDeadline; call.deadline - end_time < slack) {
-        slack = call.deadline - end_time;
-        excess_.max_deadline = call.deadline;
+        schedule_check(call, now);
+        continue;
       }
+      early_end_time += cost * kCallsPerDeadline;
+      end_time = add_saturating(std::max(end_time, call.deadline), cost * kCallsPerDeadline);
+      if (end_time - kMaxLateness <= call.deadline || call.deadline - early_end_time >= slack - kMaxLateness)
+        continue;
+      slack = call.deadline - early_end_time + kMaxLateness;
+      excess_.max_deadline = call.deadline;
     }
     check_time_ = std::min(check_time_, now + slack);
     // The further calls pay for the next scan.
@@ -110,6 +117,9 @@ class ExpiryLimiter {
   static constexpr std::int64_t kCallsPerDeadline = 64;
   static constexpr Duration kMaxLateness = std::chrono::milliseconds(4);
 
+  void schedule_check(const Call& call, TimePoint time) {
+    check_time_ = std::min(check_time_, time + std::max(get_tolerance(call), kMaxLateness));
+  }
   /// The thread has other work while it fails calls.
   Duration get_cost(Duration default_cost, TimePoint now) const {
     return (now < cost_expiry_time_ ? failure_cost_ : default_cost) * 3 / 2;
