@@ -62,14 +62,13 @@ std::uint64_t BatchWriter::seal_batch() {
   std::byte* const batch = queue_batch(
       {channel_->address, {}, segment_size, channel_->local_address, channel_->uses_gso}, batch_bytes);
 
-  std::size_t prefetch_offset = 0;
   for (std::size_t index = 0; index < datagram_count_; ++index) {
     std::byte* plaintext = buffers.plaintext.data() + index * channel_->max_plaintext_bytes;
     const std::size_t size = index == last_index ? last_size : common_size;
     std::fill(plaintext + sizes[index], plaintext + size, std::byte{0});
-    for (const std::size_t end = std::min(prefetch_offset + size, prefetch_range_.size());
-         prefetch_offset < end; prefetch_offset += kCacheLineBytes)
-      __builtin_prefetch(&prefetch_range_[prefetch_offset], 0, 2);
+    const std::size_t prefetch_bytes = std::min(size, prefetch_range_.size());
+    prefetch_for_read(prefetch_range_.data(), prefetch_bytes);
+    prefetch_range_ = prefetch_range_.subspan(prefetch_bytes);
     const std::uint64_t packet_number = channel_->next_packet_number++;
     std::byte* output = batch + index * segment_size;
     const auto* header =

@@ -51,6 +51,13 @@ class BatchWriter {
     return encode_frame<Frame>(append_bytes(kFrameBytes<Frame>), fields...);
   }
 
+  /// A message of `byte_count` bytes follows, in fragments of `fragment_bytes`. If it needs two batches, they
+  /// get equal sizes, so that the receiver opens the first while the second is sealed.
+  void balance_batches(std::size_t byte_count, std::size_t fragment_bytes) {
+    if (datagram_count_ == 1 && byte_count > max_datagram_count_ * fragment_bytes)
+      max_datagram_count_ = std::min(max_datagram_count_, byte_count / fragment_bytes / 2 + 2);
+  }
+
   /// Names the bytes that the next batch will probably carry. Sealing this batch overlaps their cache misses.
   void set_prefetch_range(ByteView bytes) { prefetch_range_ = bytes; }
 

@@ -8,6 +8,7 @@
 #include "core/congestion/batch_delay_controller.h"
 #include "core/congestion/bulk_delay_controller.h"
 #include "core/congestion/link_meter.h"
+#include "core/congestion/pull_pacer.h"
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
 #include "core/recovery/burst_tracker.h"
@@ -99,6 +100,7 @@ class CoreContext {
   /// Of the responses that the endpoint pulls, and of the transfers that it serves.
   BulkDelayController client_bulk_delay;
   BulkDelayController server_bulk_delay;
+  PullPacer pull_pacer;
   BurstTracker bursts;
   DatagramSink& sink;
   SourcePortPool source_ports;

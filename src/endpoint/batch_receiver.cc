@@ -22,7 +22,7 @@ bool BatchReceiver::receive_batches(TimePoint now, TimePoint busy_start_time) {
   }
   if (server_ != nullptr && server_->has_postponed_batches()) [[unlikely]] {
     server_->serve_postponed_batches(now, [this](const ReceivedBatch& batch, TimePoint time) {
-      dispatch_batch(batch, time - batch.arrival_time, time);
+      dispatch_batch(batch, time - batch.arrival_time, time, true);
     });
     has_work = true;
   }
@@ -34,10 +34,11 @@ void BatchReceiver::handle_batch(const ReceivedBatch& batch, TimePoint busy_star
   const TimePoint now = context_.clock->get_time();
   // The time to wake up from blocking is not queueing, so it must not cause batching.
   if (server_ == nullptr || !server_->postpone_batch(batch, now))
-    dispatch_batch(batch, now - std::max(batch.arrival_time, busy_start_time), now);
+    dispatch_batch(batch, now - std::max(batch.arrival_time, busy_start_time), now, false);
 }
 
-void BatchReceiver::dispatch_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
+void BatchReceiver::dispatch_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now,
+                                   bool is_postponed) {
   for (std::size_t offset = 0; offset < batch.bytes.size();) {
     std::size_t byte_count = server_ != nullptr ? server_->forward_datagrams(batch, offset, now) : 0;
     if (byte_count == 0) [[likely]] {
@@ -46,7 +47,7 @@ void BatchReceiver::dispatch_batch(const ReceivedBatch& batch, Duration queue_de
       context_.statistics.bytes_received += byte_count;
       // A postponed batch has left the cache.
       const ByteView following = batch.bytes.subspan(offset + byte_count);
-      prefetch_for_read(following.data(), std::min(following.size(), batch.segment_size));
+      if (is_postponed) prefetch_for_read(following.data(), std::min(following.size(), batch.segment_size));
       dispatch_datagram(batch.bytes.subspan(offset, byte_count), batch, queue_delay, now);
     }
     offset += byte_count;

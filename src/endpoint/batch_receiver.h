@@ -22,7 +22,7 @@ class BatchReceiver {
  private:
   void handle_batch(const ReceivedBatch& batch, TimePoint busy_start_time);
   /// `queue_delay` is the time that `batch` waited behind other work.
-  void dispatch_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
+  void dispatch_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now, bool is_postponed);
   void dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
 
   Transport& transport_;

@@ -147,6 +147,8 @@ struct ClientHeader {
   static constexpr std::uint16_t kNoGsoFlag = 0x8000;
   /// In `window_order`: it alternates with each change of the client's keys. See KeyOfferFrame.
   static constexpr std::uint8_t kKeyOfferParityFlag = 0x80;
+  /// In `window_order`: another packet follows at once, so an ack without frames may wait for it.
+  static constexpr std::uint8_t kDelayAckFlag = 0x40;
 
   WireInteger<6> watermark;       ///< The client needs no answer from the window below this sequence.
   WireInteger<2> datagram_limit;  ///< The largest datagram that the server may send.

@@ -56,7 +56,7 @@ local FLAG_MASKS = {
   flags = {retire = 1, delay_valid = 2, saturation = 4},
   budget = {may_discard = 1, has_metadata = 0x4000, is_timed = 0x8000},
   datagram_limit = {no_gso = 0x8000},
-  window_order = {key_offer_parity = 0x80},
+  window_order = {delay_ack = 0x40, key_offer_parity = 0x80},
 }
 for field_name, masks in pairs(FLAG_MASKS) do
   for name, mask in pairs(masks) do

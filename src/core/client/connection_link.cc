@@ -58,8 +58,9 @@ inline void ConnectionLink::handle_ack(const AckHeader& ack, std::uint64_t packe
   const TimePoint send_time = recovery.get_acked_send_time();
   const std::optional<Duration> ack_delay = read_ack_delay(ack);
   if (send_time != previous_send_time) {
-    if (recovery.get_acked_class() == TrafficClass::kBulk)
-      context_.client_bulk_delay.record_batch(connection_id_, queue_delay, now);
+    const bool is_bulk = recovery.get_acked_class() == TrafficClass::kBulk;
+    context_.pull_pacer.record_batch(is_bulk && context_.client_bulk_delay.get_byte_count() > 0, queue_delay);
+    if (is_bulk) context_.client_bulk_delay.record_batch(connection_id_, queue_delay, now);
     liveness_.record_new_ack(ack_delay);
   }
   liveness_.record_datagram();

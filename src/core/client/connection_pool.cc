@@ -57,7 +57,7 @@ bool awaits_other_server(ClientConnection& connection, const Notice& notice) {
 ConnectionPool::ConnectionPool(CoreContext& context, CallQueues& queues, std::size_t max_pulled_bytes)
     : context_(context),
       queues_(queues),
-      scheduler_(max_pulled_bytes),
+      scheduler_(max_pulled_bytes, context.pull_pacer),
       connections_(context.client_id = draw_random<std::uint64_t>(context.entropy)) {}
 
 Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::string& service_name,
@@ -430,7 +430,7 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
   // A pull costs the thread as much as a batch of small calls, which must not wait behind several.
   const std::size_t max_pull_count = scheduler_.has_due_connection(now) ? 1 : kMaxConnectionsPerPoll;
   for (std::size_t count = 0; count < max_pull_count; ++count) {
-    ClientConnection* connection = scheduler_.take_pulling_connection();
+    ClientConnection* connection = scheduler_.take_pulling_connection(now);
     if (connection == nullptr) break;
     send_bulk_batch(*connection);
   }

@@ -12,7 +12,8 @@ namespace crpc::detail {
 /// go round-robin, and pulls also share one limit that protects the endpoint's receive buffer.
 class ConnectionScheduler {
  public:
-  explicit ConnectionScheduler(std::size_t max_pulled_bytes) : max_pulled_bytes_(max_pulled_bytes) {}
+  ConnectionScheduler(std::size_t max_pulled_bytes, const PullPacer& pull_pacer)
+      : max_pulled_bytes_(max_pulled_bytes), pull_pacer_(pull_pacer) {}
 
   /// Call it after every change to `connection`.
   void schedule_connection(ClientConnection& connection, TimePoint now) {
@@ -64,15 +65,17 @@ class ConnectionScheduler {
   }
 
   ClientConnection* take_pushing_connection() { return take_front(pushing_); }
-  ClientConnection* take_pulling_connection() { return can_pull() ? take_front(pulling_) : nullptr; }
+  ClientConnection* take_pulling_connection(TimePoint now) {
+    return get_pull_time() <= now ? take_front(pulling_) : nullptr;
+  }
   /// Returns how many bytes a connection may pull now.
   std::size_t get_pull_budget() const {
     return max_pulled_bytes_ - std::min(max_pulled_bytes_, pulled_bytes_);
   }
 
   TimePoint get_next_wake_time() const {
-    if (!pushing_.empty() || (!pulling_.empty() && can_pull())) return TimePoint{};
-    return std::min(get_first_time(timers_), get_first_time(backlogs_));
+    if (!pushing_.empty()) return TimePoint{};
+    return std::min({get_first_time(timers_), get_first_time(backlogs_), get_pull_time()});
   }
 
  private:
@@ -104,7 +107,11 @@ class ConnectionScheduler {
     return &connection;
   }
 
-  bool can_pull() const { return get_pull_budget() >= std::min(kMaxBatchBytes, max_pulled_bytes_ / 2); }
+  TimePoint get_pull_time() const {
+    const bool can_pull =
+        !pulling_.empty() && get_pull_budget() >= std::min(kMaxBatchBytes, max_pulled_bytes_ / 2);
+    return can_pull ? pull_pacer_.get_departure_time() : TimePoint::max();
+  }
 
   static ClientConnection* take_front(BulkList& list) {
     if (list.empty()) return nullptr;
@@ -122,6 +129,7 @@ class ConnectionScheduler {
   BulkList pushing_;
   BulkList pulling_;
   std::size_t max_pulled_bytes_;
+  const PullPacer& pull_pacer_;
   std::size_t pulled_bytes_ = 0;
 };
 

@@ -19,6 +19,8 @@ class PacketBuilder {
         items_(items),
         header_(header),
         traffic_class_(traffic_class),
+        delay_ack_flag_(
+            traffic_class == TrafficClass::kBulk && !congestion.is_lossy() ? ClientHeader::kDelayAckFlag : 0),
         reply_datagram_bytes_(channel.get_reply_datagram_bytes()),
         initial_window_bytes_(window_bytes),
         window_bytes_(window_bytes),
@@ -53,6 +55,7 @@ class PacketBuilder {
   /// Starts a new datagram. False if the batch or the window is full.
   bool begin_packet() {
     if (get_cost_bytes() >= window_bytes_ || !writer_.has_datagram_capacity()) return false;
+    reinterpret_cast<ClientHeader*>(writer_.get_datagram_start())->window_order |= delay_ack_flag_;
     end_packet(true);
     writer_.begin_datagram();
     write_header();
@@ -123,6 +126,8 @@ class PacketBuilder {
   RingQueue<SentItem>& items_;
   ClientHeader header_;
   TrafficClass traffic_class_;
+  /// For each packet but the last. Under heavy loss, the server would often wait for that in vain.
+  std::uint8_t delay_ack_flag_;
   std::size_t reply_datagram_bytes_;
   std::size_t initial_window_bytes_;
   std::size_t window_bytes_;

@@ -10,8 +10,6 @@ constexpr Duration kMinCollectionDuration = std::chrono::microseconds(20);
 /// The client's batch delay lasts while about one batch in five collects separate calls.
 constexpr int kCollectionReward = 4;
 constexpr int kMaxCollectionScore = 16;
-/// While the window allows it, bulk waits for room for this much, so that GSO batches stay efficient.
-constexpr std::size_t kMinBulkBatchBytes = 44000;
 /// Below this, a second batch costs more than its overlap saves (journal/client-runtime.md).
 constexpr std::size_t kMinSplitBytes = 6000;
 /// The expected losses per burst that are left to retransmission. Each costs a little over a round trip.
@@ -282,12 +280,13 @@ void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
     grant_end_time_ = now + pacer.limits.max_gap / 4;
   }
   const std::size_t previous_bytes = pacer.get_bytes_in_flight();
-  // At least two batches fit the window, so that sender and receiver work at the same time.
-  PacketBuilder builder =
-      begin_batch(TrafficClass::kBulk, std::min(pacer.get_free_window(), pacer.limits.window_bytes / 2), now);
+  // Above its minimum, the window holds two batches, so that sender and receiver work at the same time.
+  const std::size_t max_bytes = pacer.limits.window_bytes / (pacer.limits.ack_gap_ns_per_byte > 0 ? 1 : 2);
+  PacketBuilder builder = begin_batch(TrafficClass::kBulk, std::min(pacer.get_free_window(), max_bytes), now);
   if (recovery_.get_batch_delay(TrafficClass::kBulk) > Duration::zero())
     max_pull_bytes = std::min(max_pull_bytes, kMaxPulledBytesPerPacket);
   exchange_.write_bulk_frames(builder, max_pull_bytes);
+  context_.pull_pacer.record_pull(builder.get_batch_answer_bytes(), now);
   builder.send_frames();
 
   const auto byte_count = static_cast<std::int64_t>(pacer.get_bytes_in_flight() - previous_bytes);

@@ -418,6 +418,8 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
       call.make_parameters(method_encoder_.get_code(call.method), builder.get_time());
   const std::size_t expected_response_kib =
       PushFrame::encode_expected_size(call.session->estimate_response_bytes(call.method));
+  if (transfer_count_ == 1 && max_bytes == message_bytes)
+    writer.balance_batches(message_bytes, channel_.get_fragment_bytes());
   Range range;
   do {
     method_encoder_.write_prefix(writer, call.method);

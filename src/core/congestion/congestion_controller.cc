@@ -74,6 +74,8 @@ constexpr double kPacingGain = 1.15;
 /// A burst is kBurstTime plus a part of the flow's target, or else a part of the link's.
 constexpr double kBurstTargetFraction = 0.25;
 constexpr double kBurstLinkFraction = 0.125;
+/// The smallest window of a transfer occupies the link for this long.
+constexpr double kMinBatchTime = 30;
 /// A limit that one datagram exhausts, even if it is not full.
 constexpr double kSingleDatagramBytes = 700;
 
@@ -431,14 +433,18 @@ double CongestionController::compute_path_bytes() const {
                   kFastLinkRate * (base_rtt_ + prober_.get_floor() / 4));
 }
 
-// Below one datagram per round trip, the window stays and a gap follows each ack.
+// Below one datagram per round trip, the window stays and a gap follows each ack. A transfer does that with a
+// batch of several datagrams, unless the queue may overflow: single ones would saturate the hosts.
 void CongestionController::scale_rate(double factor, double max_ack_gap) {
   const double rtt = get_window_time(delay_);
   const double mean_bytes = factor * window_ * rtt / (rtt + ack_gap_);
-  window_ = std::clamp(mean_bytes, kDatagramBytes, socket_queue_limit_ + path_bytes_);
+  const double min_window = traffic_class_ == TrafficClass::kSmall || is_incast() || is_lossy()
+                                ? kDatagramBytes
+                                : std::clamp<double>(kMinBatchTime * share_.rate / share_.fraction,
+                                                     kDatagramBytes, kMinBulkBatchBytes);
+  window_ = std::clamp(mean_bytes, min_window, socket_queue_limit_ + path_bytes_);
   // The margin absorbs the rounding error of a factor of 1.
-  ack_gap_ =
-      mean_bytes > kDatagramBytes - 1 ? 0 : std::min(rtt * (kDatagramBytes / mean_bytes - 1), max_ack_gap);
+  ack_gap_ = mean_bytes > min_window - 1 ? 0 : std::min(rtt * (min_window / mean_bytes - 1), max_ack_gap);
 }
 
 void CongestionController::update_server_window(int client_count) {
@@ -461,7 +467,8 @@ void CongestionController::join_probe() {
 }
 
 void CongestionController::publish_window() {
-  const double dithered_window = ack_gap_ > 0 ? 0 : window_ - dither_ * (kDatagramBytes / 256);
+  const double dithered_window =
+      ack_gap_ > 0 && !has_batch_gap() ? 0 : window_ - dither_ * (kDatagramBytes / 256);
   pacer_.limits.window_bytes =
       static_cast<std::size_t>(std::clamp(dithered_window, kSingleDatagramBytes, server_window_));
 }
@@ -481,11 +488,11 @@ void CongestionController::publish_limits() {
       std::max(pacing_rate, traffic_class_ == TrafficClass::kBulk ? share_.rate / share_.fraction : 0);
   SendLimits& limits = pacer_.limits;
   limits.burst_bytes = static_cast<std::size_t>(
-      std::max({limited_rounds_ > 0 ? kSingleDatagramBytes : kMaxWindow,
+      std::max({limited_rounds_ > 0 ? kSingleDatagramBytes : kMaxWindow, has_batch_gap() ? window_ : 0,
                 kBurstTargetFraction * target_bytes + kBurstTime * burst_rate,
                 kBurstLinkFraction * (target_bytes / share_.fraction - kBaseTargetBytes)}));
   limits.send_gap_ns_per_byte = 1000 / pacing_rate;
-  limits.ack_gap_ns_per_byte = ack_gap_ * (1000 / kDatagramBytes);
+  limits.ack_gap_ns_per_byte = ack_gap_ * (1000 / window_);
   // The senders follow the mean of these rates, which would otherwise lag behind their cuts. If responses are
   // lost, `delivery_rate_` also counts both a request and its copy, and a mean of that sustains the overflow.
   const double rate =

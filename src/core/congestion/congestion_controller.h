@@ -52,6 +52,7 @@ class CongestionController {
   /// Returns the loss rate if that is high enough to shrink the window although the flow sees no queue, and
   /// otherwise zero.
   double get_heavy_loss_rate() const;
+  bool is_lossy() const { return losses_.get_mean_rate() > kOverflowLossRate; }
   /// True if the flow is cwnd-limited, or shares its link with the senders of an incast.
   bool is_congested() const { return limited_rounds_ > 0 || is_incast(); }
   /// True if the flow has seen no queue and no loss for several rounds, or ever.
@@ -101,9 +102,9 @@ class CongestionController {
   void publish_limits();
 
   bool is_incast() const { return share_.fraction < kIncastShare; }
+  bool has_batch_gap() const { return ack_gap_ > 0 && window_ > kDatagramBytes; }
   /// True for small calls in an incast that overflows a queue.
   bool is_incast_overflowing() const;
-  bool is_lossy() const { return losses_.get_mean_rate() > kOverflowLossRate; }
   /// Returns the mean network round-trip time of the round, less `base_rtt_`.
   double compute_round_delay() const;
   double get_max_delay() const;
@@ -138,7 +139,7 @@ class CongestionController {
   double initial_window_;
   /// At least one datagram.
   double window_;
-  /// Follows the ack of a full datagram. Zero unless `window_` is one datagram.
+  /// Follows the ack of a whole window. Zero unless `window_` is at its minimum.
   double ack_gap_ = 0;
   /// The outcome delay while `window_` covers it, and otherwise zero. See update_charged_delay.
   double charged_delay_ = 0;

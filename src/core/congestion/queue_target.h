@@ -32,10 +32,16 @@ class QueueTarget {
   /// target covers a burst, and `host_delay` up to a bound.
   void update_for_transfers(const LinkShare& share, double base_rtt, double delivery_rate, double host_delay,
                             const RttProber& prober) {
-    const double base_bytes =
-        std::min(share.fraction * kBaseTargetBytes,
-                 share.fraction * kMinBulkBytes + share.rate * kBulkRttFraction * base_rtt);
-    const double own_delay = prober.get_jitter() + kBurstTime + std::min(host_delay, kMaxHostDelay);
+    // Several transfers fill each other's pauses, and the jitter that each measures includes their bursts.
+    // The senders of an incast pause for too long.
+    const bool is_multiplexed = share.fraction < kMultiplexedShare;
+    const double min_bytes =
+        is_multiplexed && share.fraction >= kIncastShare ? kMinMultiplexedBytes : kMinBulkBytes;
+    const double base_bytes = std::min(share.fraction * kBaseTargetBytes,
+                                       share.fraction * min_bytes + share.rate * kBulkRttFraction * base_rtt);
+    const double burst_delay = kBurstTime + std::min(host_delay, kMaxHostDelay);
+    const double own_delay =
+        is_multiplexed ? std::max(prober.get_jitter(), burst_delay) : prober.get_jitter() + burst_delay;
     bytes_ = needed_bytes_ = base_bytes + std::min(share.rate, delivery_rate) * own_delay;
   }
 
@@ -61,6 +67,8 @@ class QueueTarget {
   /// Transfers get this much and a part of the bandwidth-delay product, up to the base target. At 1 Gbit/s a
   /// small call that loses a datagram then waits under 500 us longer.
   static constexpr double kMinBulkBytes = 6000;
+  static constexpr double kMinMultiplexedBytes = 2000;
+  static constexpr double kMultiplexedShare = 0.25;
   static constexpr double kBulkRttFraction = 0.1;
   static constexpr double kMaxHostDelay = 200;
 

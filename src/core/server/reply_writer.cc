@@ -10,6 +10,8 @@ constexpr Duration kMinHoldDuration = std::chrono::microseconds(20);
 /// A busy server holds for its batch delay. Beyond this, the ack delay would look like its queue to the
 /// client.
 constexpr Duration kMaxHoldDuration = std::chrono::milliseconds(1);
+/// Four datagrams at 1 Gbit/s.
+constexpr Duration kMaxAckDelay = std::chrono::microseconds(50);
 /// A POLL takes no part of the congestion window, so its reply is short.
 constexpr std::uint64_t kMaxDatagramsPerPoll = 4;
 
@@ -18,17 +20,18 @@ constexpr std::uint64_t kMaxDatagramsPerPoll = 4;
 void ReplyWriter::begin_reply(ServerConnection& connection) {
   end_reply();
   connection_ = &connection;
-  has_deferral_ = false;
+  has_deferral_ = is_ack_delayable_ = has_sent_batch_ = false;
   must_send_ = !connection.side_table.unreported_entries.empty();
   begin_batch();
 }
 
 void ReplyWriter::end_reply() {
   if (connection_ == nullptr) return;
-  if (!has_deferral_ || must_send_ || writer_.get_used_bytes() > sizeof(AckHeader) ||
+  if (!(has_deferral_ || is_ack_delayable_) || must_send_ || has_frames() ||
       connection_->find_ack_queue() != nullptr)
     return send_reply();
-  const Duration duration = std::clamp(batch_delay_.get_delay(), kMinHoldDuration, kMaxHoldDuration);
+  const Duration duration =
+      has_deferral_ ? std::clamp(batch_delay_.get_delay(), kMinHoldDuration, kMaxHoldDuration) : kMaxAckDelay;
   held_replies_.push_back(
       {connection_->id, connection_->channel.next_packet_number, context_.clock->get_time() + duration});
   writer_.discard_batch();
@@ -65,6 +68,13 @@ void ReplyWriter::send_reply() {
   }
   connection_->unacked_packet_count = 0;
   connection_ = nullptr;
+}
+
+bool ReplyWriter::try_append_ack() {
+  if (has_frames() || !connection_->is_highest_packet_bulk || !is_ack_complete()) return false;
+  begin_datagram();
+  connection_->unacked_packet_count = 0;
+  return true;
 }
 
 bool ReplyWriter::write_queued_acks(AckQueue& acks, const PacketAck& current_ack, TimePoint now) {
@@ -131,6 +141,7 @@ void ReplyWriter::open_next_datagram() {
     writer_.append_bytes(sizeof(AckHeader));
   } else {
     writer_.end_batch(context_.clock->get_time());
+    has_sent_batch_ = true;
     begin_batch();
   }
 }
@@ -151,9 +162,7 @@ PacketAck ReplyWriter::make_current_ack() const {
 }
 
 void ReplyWriter::write_intermediate_ack() {
-  const bool is_complete =
-      connection_->side_table.unreported_entries.empty() && connection_->find_ack_queue() == nullptr;
-  write_ack_header(is_complete ? make_current_ack() : PacketAck{}, {});
+  write_ack_header(is_ack_complete() ? make_current_ack() : PacketAck{}, {});
 }
 
 // The header is written when its datagram is complete, so it acknowledges only packets whose answers are in
@@ -278,6 +287,7 @@ void ReplyWriter::repeat_answer(std::uint64_t sequence) {
 
 void ReplyWriter::write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window) {
   range.end = std::min(range.end, response.size());
+  if (range.begin == 0) writer_.balance_batches(range.end, connection_->channel.get_fragment_bytes());
   while (range.begin < range.end) {
     reserve_bytes(kFrameBytes<DataFrame> + std::min(range.size(), kMinFragmentBytes));
     const std::size_t size = std::min(range.size(), writer_.get_free_bytes() - kFrameBytes<DataFrame>);

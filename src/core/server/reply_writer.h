@@ -22,11 +22,19 @@ class ReplyWriter {
   ServerConnection* get_connection() const { return connection_; }
   /// Ends the open reply, if any, and starts one to `connection`.
   void begin_reply(ServerConnection& connection);
-  /// Sends the open reply. If that would only say PENDING, it first waits briefly for the handlers, so that
-  /// one datagram replaces two.
+  /// Sends the open reply. If that would only say PENDING, or is a delayable ack, it first waits briefly for
+  /// the handlers or the next packet, so that one datagram replaces two.
   void end_reply();
+  void set_ack_delayable(bool is_delayable) { is_ack_delayable_ = is_delayable; }
   /// As end_reply, without the wait. The ack stays behind if it waits for held calls.
   void send_reply();
+  /// If the open reply only acknowledges pushes, completes its datagram and continues it in the same GSO
+  /// batch, which saves both hosts a system call. Otherwise returns false.
+  bool try_append_ack();
+  /// True if the current datagram of the open reply has more than its ack header.
+  bool has_frames() const { return writer_.get_used_bytes() > sizeof(AckHeader); }
+  /// True if the open reply has filled a GSO batch, which has left.
+  bool has_sent_batch() const { return has_sent_batch_; }
   /// Tells the client that `connection` has ended. No reply is open afterwards.
   void send_close(ServerConnection& connection);
   /// Charges the time since `start_time` to the connection of the open reply, if there is one.
@@ -139,6 +147,10 @@ class ReplyWriter {
   /// Ends the reply with those of `acks` that are ready, after it has added `current_ack`. Returns false if
   /// there is nothing to send.
   bool write_queued_acks(AckQueue& acks, const PacketAck& current_ack, TimePoint now);
+  /// True if the reply has the answers of all received packets.
+  bool is_ack_complete() const {
+    return connection_->side_table.unreported_entries.empty() && connection_->find_ack_queue() == nullptr;
+  }
   /// Completes a datagram that is not the last of its reply.
   void write_intermediate_ack();
   void write_ack_header(const PacketAck& ack, TimePoint now);
@@ -159,6 +171,8 @@ class ReplyWriter {
   /// make_run_key of the entry that would continue the open run.
   std::uint64_t next_run_key_ = kNoRun;
   bool has_deferral_ = false;
+  bool is_ack_delayable_ = false;
+  bool has_sent_batch_ = false;
   /// The open GSO batch may leave twice. It has no DATA, which the client's credits cover once, and no
   /// PENDING that the call's outcome could follow.
   bool is_repeatable_ = true;

@@ -137,13 +137,16 @@ void ServerEngine::finish_batch(const ReceivedBatch& batch, Duration queue_delay
 // What a byte costs differs tenfold between hosts, so the share of transfers is measured in time.
 void ServerEngine::finish_transfer_batch(TimePoint start_time) {
   const bool is_counted = !BulkDelayController::is_below_min_rate(replies_.get_connection()->backlogged_rate);
-  Duration duration = admission_.get_batch_cost();
-  // Most of the time of a pull is in its send. A lone ack may still serve the next batch too.
-  if (context_.writer.get_datagram_count() > 1) {
+  // Most of the time of a pull is in a send. Acks may join the next reply, and so may what follows a full
+  // batch to the only client.
+  const bool is_pull = context_.writer.get_datagram_count() > 1 && replies_.has_frames();
+  if (is_pull && (!replies_.has_sent_batch() || batch_delay_.count_other_clients() > 0)) {
     replies_.end_reply();
     context_.writer.flush_batches();
-    duration = std::max(duration, context_.clock->get_time() - start_time);
   }
+  const TimePoint end_time = context_.thread->transfer_end_time = context_.clock->get_time();
+  const Duration duration =
+      std::max(admission_.get_batch_cost(), is_pull ? end_time - start_time : Duration{});
   if (is_counted) context_.server_bulk_delay.record_time(duration);
 }
 
@@ -203,7 +206,9 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
       batch_delay_.record_activity(previous_time, now);
       context_.server_bulk_delay.record_batch(connection->id, queue_delay, now, connection->backlogged_rate);
     } else {
-      batch_delay_.record_batch(previous_time, queue_delay, now);
+      // Fewer small batches would not shorten a wait behind a transfer.
+      const Duration own_delay = std::min(queue_delay, now - context_.thread->transfer_end_time);
+      batch_delay_.record_batch(previous_time, own_delay, now);
       context_.server_bulk_delay.record_small_batch();
     }
     if (group_ && batch_delay_.is_merge_due(now)) group_->merge_batch_delay(batch_delay_, now);
@@ -222,13 +227,9 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
 inline void ServerEngine::prepare_reply(ServerConnection& connection, const ClientHeader& header,
                                         std::uint64_t packet_number, TimePoint now) {
   Channel& channel = connection.channel;
-  const bool has_new_limit = header.datagram_limit != channel.reply_datagram_limit &&
-                             packet_number > channel.received_packets.get_highest();
-  if (replies_.get_connection() == &connection &&
-      (has_new_limit || connection.unacked_packet_count >= AckQueue::kMaxAckedPackets)) {
-    replies_.send_reply();
-  }
-  if (has_new_limit) [[unlikely]] {
+  const std::uint64_t highest_number = channel.received_packets.get_highest();
+  if (header.datagram_limit != channel.reply_datagram_limit && packet_number > highest_number) [[unlikely]] {
+    if (replies_.get_connection() == &connection) replies_.send_reply();
     channel.reply_datagram_limit = header.datagram_limit;
     channel.uses_gso = (header.datagram_limit & ClientHeader::kNoGsoFlag) == 0;
     channel.set_datagram_limit(header.datagram_limit, context_.protector.get_tag_bytes());
@@ -241,7 +242,14 @@ inline void ServerEngine::prepare_reply(ServerConnection& connection, const Clie
     replies_.begin_reply(connection);
     connections_.record_activity(connection, now);
   }
-  connection.window.apply_demand(header.window_order % ClientHeader::kKeyOfferParityFlag, memory_);
+  if (connection.unacked_packet_count >= AckQueue::kMaxAckedPackets && !replies_.try_append_ack()) {
+    replies_.send_reply();
+    replies_.begin_reply(connection);
+  }
+  connection.window.apply_demand(header.window_order % ClientHeader::kDelayAckFlag, memory_);
+  // The ack of a packet after a loss or reordering leaves at once.
+  replies_.set_ack_delayable((header.window_order & ClientHeader::kDelayAckFlag) != 0 &&
+                             packet_number == highest_number + 1);
 }
 
 bool ServerEngine::run_pending_work(TimePoint receive_horizon) {

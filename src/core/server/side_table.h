@@ -51,6 +51,7 @@ class SideTable {
   /// Includes the held calls, which have no entry.
   std::size_t count_running_calls() const { return running_call_count_; }
   SideEntry* find_entry(std::uint64_t sequence) {
+    if (SideEntry* last = find_last_entry(); last == nullptr || last->sequence == sequence) return last;
     const auto position = find_first_from(sequence);
     return position != entries_.end() && position->sequence == sequence ? &*position : nullptr;
   }

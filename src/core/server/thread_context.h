@@ -31,6 +31,8 @@ class ThreadContext {
   Statistics& statistics;
   ResponseGroups response_groups;
   PacketStage stage;
+  /// When the thread finished its latest batch of a transfer.
+  TimePoint transfer_end_time;
   SlowHandlerDetector slow_handlers{statistics};
 
  private:

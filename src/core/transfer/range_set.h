@@ -30,6 +30,11 @@ class RangeSet {
 
   void insert_range(Range range) {
     CRPC_ASSERT(range.begin < range.end);
+    if (!empty() && ranges_.back().end == range.begin) {
+      ranges_.back().end = range.end;
+      size_ += range.size();
+      return;
+    }
     const auto first = find_first_reaching(range.begin);
     auto last = first;
     for (; last != ranges_.cend() && last->begin <= range.end; ++last) {

@@ -1,6 +1,4 @@
-// Open bugs of the isolation of small calls from transfers.
-
-#include <gtest/gtest-spi.h>
+// The isolation of small calls from transfers, on hosts whose processors are a limit too.
 
 #include "control/control_fixture.h"
 
@@ -22,20 +20,21 @@ Duration measure_p99_beside_uploads(int sender_count) {
     star.add_client({4 << 20, 32, {.timeout = 10s}}).start_closed_loop(1);
   EXPECT_GT(star.measure_goodput(400ms, 600ms), 19'000);
   EXPECT_EQ(star.count_failures(), 0);
+  // The uploads get 70% of the link.
+  EXPECT_GE(star.get_server_statistics().bytes_received, sender_count > 0 ? 90'000'000U : 0U);
   LatencyHistogram latency;
   for (std::size_t index = 0; index < light_count; ++index) latency += star.workload.streams[index].latency;
   return latency.get_quantile(0.99);
 }
 
-TEST(KnownIssue, UploadsAddUnder500MicrosecondsOnHostsWithSlowSends) {
+TEST(Isolation, UploadsAddUnder500MicrosecondsOnHostsWithSlowSends) {
   const Duration added_p99 = measure_p99_beside_uploads(8) - measure_p99_beside_uploads(0);
-  ASSERT_LT(Star::record_value("added_p99_us", static_cast<double>(added_p99 / 1us)), 5000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(added_p99, 500us) << "uploads delay small calls",
-                          "uploads delay small calls");
+  Star::record_value("added_p99_us", static_cast<double>(added_p99 / 1us));
+  EXPECT_LT(added_p99, 500us) << "uploads delay small calls";
 }
 
 // The client's thread can receive 95 MB/s, and the round trip is 2 ms.
-TEST(KnownIssue, PullsOfASlowClientThreadAddUnderOneMillisecond) {
+TEST(Isolation, PullsOfASlowClientThreadAddUnderOneMillisecond) {
   Star star(true, 1);
   Simulation& simulation = star.simulation;
   simulation.set_default_link({.latency = 1ms, .faults = kStandardLoss});
@@ -50,8 +49,10 @@ TEST(KnownIssue, PullsOfASlowClientThreadAddUnderOneMillisecond) {
   ASSERT_EQ(star.count_failures(), 0);
   const Duration median = small_calls.latency.get_quantile(0.5);
   Star::record_value("p50_us", static_cast<double>(median / 1us));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(median, 3ms) << "pulls fill the client's socket",
-                          "pulls fill the client's socket");
+  EXPECT_LT(median, 3ms) << "pulls fill the client's socket";
+  const double transfer_count =
+      star.workload.sum_counts(&CallStream::ok_count) - static_cast<double>(small_calls.ok_count);
+  EXPECT_GT(Star::record_value("megabytes_per_second", 2 * transfer_count), 50);
 }
 
 }  // namespace
