@@ -93,38 +93,62 @@ struct NewCall {
   CallCallback& callback;
 };
 
-struct Call {
+/// A separate struct is assembled in a register, so a new Call does not read its uninitialized memory.
+struct CallFlags {
+  /// The flags of CallParameters::budget, with the size of the metadata in the bits between them.
+  std::uint16_t parameter_flags = 0;
+  CallState state : 4 = CallState::kQueued;
+  bool is_stream_call : 1 = false;
+  /// The call keeps its request and metadata for a RetryHandler, until report_outcome.
+  bool has_retry_handler : 1 = false;
+  /// `extras` is that handler.
+  bool has_shared_extras : 1 = false;
+  /// `request` points into a block of a CallWindow.
+  bool is_in_block : 1 = false;
+  Priority priority : 2 = Priority::kNormal;
+  bool is_transmitted : 1 = false;
+  /// The callback has run. The call stays until the server resolves it.
+  bool is_completed : 1 = false;
+  /// A redundant copy of its request holds a shared credit, until the server answers.
+  bool has_copy_credit : 1 = false;
+  bool is_oldest_stream_chunk : 1 = false;
+  /// It has held a slot, and was queued again.
+  bool is_returned : 1 = false;
+  bool waits_for_ready : 1 = false;
+};
+
+struct Call : CallFlags {
   /// Cancellation compares ids modulo this, which one thread needs months to reach.
   static constexpr CallId kIdModulus = CallId{1} << 48;
 
   /// Makes the record of a call that is detached from the start.
-  Call() : deadline(TimePoint::max()), state(CallState::kDetached) {}
+  Call() : CallFlags{.state = CallState::kDetached}, deadline(TimePoint::max()) {}
   [[gnu::always_inline]] Call(const NewCall& call, CallExtras* call_extras)
-      : session(&call.session),
+      : CallFlags(make_flags(call.submission, call.options)),
+        request_bytes(static_cast<std::uint32_t>(call.submission.request.size())),
+        session(&call.session),
         id(call.id % kIdModulus),
         submit_time(call.submit_time),
         deadline(compute_deadline(call.options, call.submit_time)),
         request(call.submission.request.data()),
         method(call.submission.method),
-        request_bytes(static_cast<std::uint32_t>(call.submission.request.size())),
-        parameter_flags(make_parameter_flags(call)),
-        is_stream_call(call.submission.stream_role != StreamRole::kNone),
-        has_retry_handler(call.submission.retry_handler != nullptr),
-        has_shared_extras(has_retry_handler && !call.options.on_resolution),
-        priority(call.options.priority),
-        is_oldest_stream_chunk(call.submission.stream_role == StreamRole::kOldestChunk),
-        waits_for_ready(call.options.wait_for_ready),
         extras(call_extras),
         callback(std::move(call.callback)) {}
 
-  static std::uint16_t make_parameter_flags(const NewCall& call) {
-    const CallOptions& options = call.options;
-    const std::size_t metadata_bytes = options.metadata.get_bytes().size();
-    return static_cast<std::uint16_t>(
-        (options.record_timing ? CallParameters::kTimingFlag : 0) |
-        (metadata_bytes > 0 ? CallParameters::kMetadataFlag | (metadata_bytes << 1) : 0) |
-        (options.on_resolution || call.submission.retry_handler != nullptr ? 0
-                                                                           : CallParameters::kDiscardFlag));
+  static CallFlags make_flags(const Submission& submission, const CallOptions& options) {
+    CallFlags flags{.is_stream_call = submission.stream_role != StreamRole::kNone,
+                    .has_retry_handler = submission.retry_handler != nullptr,
+                    .has_shared_extras = submission.retry_handler != nullptr && !options.on_resolution,
+                    .priority = options.priority,
+                    .is_oldest_stream_chunk = submission.stream_role == StreamRole::kOldestChunk,
+                    .waits_for_ready = options.wait_for_ready};
+    if (const std::size_t metadata_bytes = options.metadata.get_bytes().size(); metadata_bytes > 0)
+      flags.parameter_flags =
+          static_cast<std::uint16_t>(CallParameters::kMetadataFlag | (metadata_bytes << 1));
+    if (options.record_timing) flags.parameter_flags |= CallParameters::kTimingFlag;
+    if (!options.on_resolution && !flags.has_retry_handler)
+      flags.parameter_flags |= CallParameters::kDiscardFlag;
+    return flags;
   }
 
   std::uint16_t get_metadata_bytes() const { return parameter_flags % CallParameters::kMetadataFlag >> 1; }
@@ -165,6 +189,7 @@ struct Call {
     timing.queued = elapsed - timing.paced;
   }
 
+  std::uint32_t request_bytes = 0;
   ClientSession* session = nullptr;
   CallId id : 48 = 0;
   TransmissionRecord transmission;
@@ -173,27 +198,6 @@ struct Call {
   /// In a block, the RequestEntry precedes these bytes and the metadata follows them.
   const std::byte* request = nullptr;
   MethodId method = 0;
-  std::uint32_t request_bytes = 0;
-  /// The flags of CallParameters::budget, with the size of the metadata in the bits between them.
-  std::uint16_t parameter_flags = 0;
-  CallState state : 4 = CallState::kQueued;
-  bool is_stream_call : 1 = false;
-  /// The call keeps its request and metadata for a RetryHandler, until report_outcome.
-  bool has_retry_handler : 1 = false;
-  /// `extras` is that handler.
-  bool has_shared_extras : 1 = false;
-  /// `request` points into a block of a CallWindow.
-  bool is_in_block : 1 = false;
-  Priority priority : 2 = Priority::kNormal;
-  bool is_transmitted : 1 = false;
-  /// The callback has run. The call stays until the server resolves it.
-  bool is_completed : 1 = false;
-  /// A redundant copy of its request holds a shared credit, until the server answers.
-  bool has_copy_credit : 1 = false;
-  bool is_oldest_stream_chunk : 1 = false;
-  /// It has held a slot, and was queued again.
-  bool is_returned : 1 = false;
-  bool waits_for_ready : 1 = false;
   /// CallQueues::report_outcome frees it with the final outcome.
   CallExtras* extras = nullptr;
   CallCallback callback;

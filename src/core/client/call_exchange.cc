@@ -25,7 +25,8 @@ ByteView get_block_metadata(const Call& call) {
 void CallExchange::admit_queued_call(DetachedCall& call) {
   queues_.dequeue_call(call);
   if (is_small_call(*call.session, call.method, call.request_bytes, call.get_metadata_bytes())) {
-    Call& moved_call = calls_.window.append_call([&] { return std::move(static_cast<Call&>(call)); });
+    Call& moved_call = calls_.window.append_call(call.get_entry_bytes(),
+                                                 [&] { return std::move(static_cast<Call&>(call)); });
     acquire_slot(moved_call);
     requests_.add_request(moved_call, call.message.metadata.get_view());
     queues_.destroy_call(call);

@@ -61,14 +61,14 @@ class CallExchange {
   /// Takes a small call whose session has a free slot. Requires has_room. If it throws, `new_call` keeps its
   /// callback.
   [[gnu::always_inline]] const Call& admit_new_call(const NewCall& new_call) {
-    calls_.window.reserve_bytes(sizeof(RequestEntry) + RequestEntry::count_payload_bytes(
-                                                           new_call.submission.request.size(),
-                                                           new_call.options.metadata.get_bytes().size()));
-    Call& call = calls_.window.append_call([&]() __attribute__((always_inline)) {
-      return queues_.make_call(new_call);
-    });
+    const ByteView metadata = new_call.options.metadata.get_bytes();
+    const std::size_t entry_bytes =
+        sizeof(RequestEntry) +
+        RequestEntry::count_payload_bytes(new_call.submission.request.size(), metadata.size());
+    Call& call = calls_.window.append_call(
+        entry_bytes, [&]() __attribute__((always_inline)) { return queues_.make_call(new_call); });
     acquire_slot(call);
-    requests_.add_request(call, new_call.options.metadata.get_bytes());
+    requests_.add_request(call, metadata);
     return call;
   }
   /// Takes the ready call of a session. Requires has_room.

@@ -63,7 +63,7 @@ void CallQueues::update_readiness(ClientSession& session) {
   } else if (!session.ready_hook.is_linked()) {
     session.peer->ready_sessions.push_back(session);
   }
-  if (call == nullptr || call->request_bytes <= kMaxSmallMessageBytes) {
+  if (call == nullptr || session.large_queue.empty() || call->request_bytes <= kMaxSmallMessageBytes) {
     session.large_ready_hook.unlink();
   } else if (!session.large_ready_hook.is_linked()) {
     session.peer->large_ready_sessions.push_back(session);

@@ -50,7 +50,7 @@ struct CallTable {
   /// Gives the next sequence to a call that was never in the window. Requires a free sequence.
   void assign_sequence(DetachedCall& call) {
     call.sequence = window.get_end();
-    window.append_call([] { return Call(); });
+    window.append_call(0, [] { return Call(); });
     detached_calls.insert(detached_calls.end(), call);
   }
   /// Lets the watermark pass a detached call, because the side table has it or it has ended.

@@ -30,11 +30,11 @@ void CallWindow::remove_last_page() {
   pages_.pop_back();
 }
 
-void CallWindow::add_block(std::uint64_t first_sequence) {
+void CallWindow::add_block() {
   blocks_.reserve_element();
   block_cursor_ = static_cast<std::byte*>(slabs_.allocate_block(get_shared_pool(), kBlockBytes));
   block_end_ = block_cursor_ + kBlockBytes;
-  blocks_.push_back({block_cursor_, first_sequence});
+  blocks_.push_back({block_cursor_, end_});
   if (blocks_.size() > 1) prefetch_for_write(block_cursor_, kBlockBytes);
 }
 

@@ -29,9 +29,12 @@ class CallWindow {
     return pages_.get_element(sequence / kPageCalls).calls[sequence % kPageCalls];
   }
 
-  /// Appends the record that `make_call` returns, without moving it. If it throws, nothing has changed.
+  /// Appends the record that `make_call` returns, without moving it, and reserves `entry_bytes` for its
+  /// RequestEntry. If it throws, no record was added.
   template <class MakeCall>
-  [[gnu::always_inline]] Call& append_call(MakeCall make_call) {
+  [[gnu::always_inline]] Call& append_call(std::size_t entry_bytes, MakeCall make_call) {
+    if (entry_bytes > static_cast<std::size_t>(block_end_ - block_cursor_)) [[unlikely]]
+      add_block();
     const bool needs_page = end_ % kPageCalls == 0 || pages_.empty();
     if (needs_page) [[unlikely]]
       add_page();
@@ -48,15 +51,8 @@ class CallWindow {
     }
   }
 
-  /// Makes room for the RequestEntry of the next record, so that append_bytes cannot throw.
-  void reserve_bytes(std::size_t byte_count) {
-    if (byte_count > count_free_bytes()) [[unlikely]]
-      add_block(end_);
-  }
-  /// Returns space for the RequestEntry of the latest record.
+  /// Returns the space that append_call has reserved.
   std::byte* append_bytes(std::size_t byte_count) {
-    if (byte_count > count_free_bytes()) [[unlikely]]
-      add_block(end_ - 1);
     return std::exchange(block_cursor_, block_cursor_ + byte_count);
   }
 
@@ -99,10 +95,9 @@ class CallWindow {
     std::uint64_t first_sequence;
   };
 
-  std::size_t count_free_bytes() const { return static_cast<std::size_t>(block_end_ - block_cursor_); }
   void add_page();
   void remove_last_page();
-  void add_block(std::uint64_t first_sequence);
+  void add_block();
 
   std::uint64_t watermark_ = 0;
   std::uint64_t end_ = 0;

@@ -25,10 +25,11 @@ class DelayRecorder;
                                                     const DelayRecorder* recorder = nullptr) {
   const auto nanoseconds =
       static_cast<std::uint64_t>(std::max(now - call.submit_time, Duration::zero()).count());
+  // The set bit spares std::bit_width an unpredictable branch.
   const auto bit_count =
-      static_cast<std::size_t>(std::bit_width(nanoseconds >> PeerStatistics::kFirstBucketBits));
+      static_cast<std::size_t>(std::bit_width(nanoseconds >> (PeerStatistics::kFirstBucketBits - 1) | 1));
   statistics.advance_period(now);
-  ++statistics.latency_buckets[std::min((bit_count + 1) / 2, PeerStatistics::kBucketCount - 1)];
+  ++statistics.latency_buckets[std::min(bit_count / 2, PeerStatistics::kBucketCount - 1)];
   statistics.latency_nanoseconds += nanoseconds;
   if (status != Status::kOk || slow_calls.is_slow(now - call.submit_time)) [[unlikely]]
     record_abnormal_call(statistics, slow_calls, call, status, now, recorder);

@@ -186,20 +186,21 @@ struct alignas(64) ClientSession : SessionBackend {
   /// On the server of Peer::server_incarnation.
   SlotUsage usage;
 
+  // A queued call also touches the next two cache lines, up to `options.max_queued_calls`.
+  ReadyHook ready_hook;
+  CallList queue;
+  /// When a call last left the queue for a slot while CallQueues::has_backlog held.
+  TimePoint dequeue_time;
+  ReadyHook large_ready_hook;
+  /// Requests of more than kMaxSmallMessageBytes, by descending priority.
+  CallList large_queue;
   /// A zero `slot_count` or `credit_count` stays zero, because a redirect opens a session with these options.
   SessionOptions options;
   /// The upper limit that `options` imply.
   std::uint32_t max_slots = 0;
   std::uint32_t base_slot_count = 0;
-  ReadyHook ready_hook;
-  ReadyHook large_ready_hook;
-  CallList queue;
-  /// Requests of more than kMaxSmallMessageBytes, by descending priority.
-  CallList large_queue;
   std::vector<LargeRequestGroup> large_request_groups;
   ResponseEstimates response_estimates;
-  /// When a call last left the queue for a slot while CallQueues::has_backlog held.
-  TimePoint dequeue_time;
   /// Zero until a pinned session transmits a call, and kLostIncarnation once its peer has met another server.
   std::uint64_t pinned_incarnation = 0;
   /// Set before the session is opened. Such sessions have peers of their own, so a redirect moves no other.
