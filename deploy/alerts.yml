@@ -8,6 +8,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Shard {{ $labels.shard }} of {{ $labels.job }} refuses calls. `crpc cluster status` gives the reason.
+      # A replica that is down exports no series, so only `up` shows it.
+      - alert: CrpcShardUnreachable
+        expr: max by (job, shard) (up and on (job, instance) last_over_time(crpc_replica_epoch[1d])) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No replica of shard {{ $labels.shard }} of {{ $labels.job }} answers a scrape.
       - alert: CrpcShardLacksAReplica
         expr: max by (job, shard) (crpc_replica_is_healthy) == 0
         for: 5m
@@ -15,16 +22,16 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} of {{ $labels.job }} has fewer than three current members, so another failure can stop it.
       - alert: CrpcFrequentTakeovers
-        expr: max by (job, shard) (delta(crpc_replica_epoch[10m])) > 5
+        expr: changes(max by (job, shard) (crpc_replica_epoch)[10m:15s]) > 5
         labels: {severity: warning}
         annotations:
           summary: Shard {{ $labels.shard }} of {{ $labels.job }} keeps changing its primary. Check its network, disks and CPU limits.
-      - alert: CrpcStoreUnreachable
-        expr: rate(crpc_replica_store_errors_total[2m]) > 0
+      - alert: CrpcStoreUnusable
+        expr: crpc_replica_has_store_error == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach etcd, so it cannot take over."
+          summary: "{{ $labels.instance }} cannot take over, because etcd is unreachable or lacks its current record."
   - name: crpc-calls
     rules:
       - alert: CrpcUnknownOutcomes

@@ -18,6 +18,7 @@ NAMESPACE_COMMAND = ["unshare", "--user", "--map-root-user", "--net", "--pid", "
 def main() -> int:
     rules_path = ROOT / "deploy/alerts.yml"
     subprocess.run(["promtool", "check", "rules", rules_path], check=True)
+    subprocess.run(["promtool", "test", "rules", ROOT / "tests/monitoring/alerts_test.yml"], check=True)
     if subprocess.run([*NAMESPACE_COMMAND, "true"]).returncode != 0:
         print("SKIPPED: user namespaces are unavailable")
         return SKIP_EXIT_CODE
