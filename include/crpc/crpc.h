@@ -1,6 +1,6 @@
 #pragma once
 
-// The whole API, except the Protocol Buffers adapter (crpc/protobuf.h) and crpc::testing.
+// The whole API, except crpc/http_endpoint.h, crpc/protobuf.h, crpc/testing.h and crpc/replication/.
 
 #include "crpc/builtin_methods.h"
 #include "crpc/client.h"

@@ -4,6 +4,7 @@ namespace crpc::detail {
 
 void record_slow_incoming_calls(SlowCallLog& log, const CallContext& call, MethodId method, Status status,
                                 const IncomingCallTimes& times, std::uint64_t call_count) {
+  if (is_long_poll(method)) return;
   const Duration latency = times.end_time - times.arrival_time;
   if (!log.count_calls(nullptr, method, status, latency, times.end_time, call_count)) return;
   SlowCall record{.peer = *call.peer, .identity = call.identity};

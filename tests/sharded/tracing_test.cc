@@ -1,3 +1,6 @@
+#include <sstream>
+
+#include "replication/wire/client_methods.h"
 #include "sharded/sharded_fixture.h"
 
 namespace crpc::replication::test {
@@ -12,6 +15,16 @@ SlowCall find_slow_command(crpc::testing::Node& node, std::size_t thread_count =
   std::erase_if(calls, [](const SlowCall& call) { return call.method != kWholeBankMethod; });
   if (calls.empty()) throw Error("the node has no slow command");
   return calls.back();
+}
+
+/// Returns the sum of the series in Prometheus text whose name or labels contain `filter`.
+double sum_series(const std::string& metrics, std::string_view filter) {
+  double sum = 0;
+  std::istringstream lines(metrics);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find(filter) != std::string::npos) sum += std::stod(line.substr(line.rfind(' ')));
+  }
+  return sum;
 }
 
 class ShardedTracingTest : public ShardedTest {
@@ -48,6 +61,38 @@ TEST_F(ShardedTracingTest, CommitOfAHeldCallIsNamed) {
   start_cluster(options);
   run_slow_commit(3ms);
   EXPECT_GT(find_slow_command(get_primary()).get_duration(CallStage::kCommit), 2500us);
+}
+
+// The client asks the backups for a newer epoch, and they defer their answers for much longer than the call.
+TEST_F(ShardedTracingTest, LongPollsCountAsNoLatency) {
+  start_cluster();
+  run_slow_commit(30ms);
+  simulation_.run_for(1s);
+  const Statistics statistics = client_.get_endpoint().get_statistics();
+  const auto list_methods = [](const Statistics& source) {
+    std::vector<MethodId> methods;
+    for (const SlowCall& call : source.slow_calls.list_calls()) methods.push_back(call.method);
+    return methods;
+  };
+  EXPECT_THAT(list_methods(statistics), ::testing::ElementsAre(kWholeBankMethod));
+  const std::string metrics = format_prometheus(statistics);
+  EXPECT_NEAR(sum_series(metrics, "crpc_call_latency_seconds_sum"), 0.035, 0.01);
+  EXPECT_NEAR(sum_series(metrics, "crpc_peer_latency_seconds_sum"), 0.035, 0.01);
+  EXPECT_NEAR(sum_series(metrics, R"(phase="deferred")"), 0.03, 0.01);
+  for (Node* replica : list_replicas()) {
+    EXPECT_THAT(list_methods(replica->get_endpoint().get_statistics()),
+                ::testing::Not(::testing::Contains(detail::kGetShardMapMethod)));
+  }
+}
+
+TEST_F(ShardedTracingTest, LongPollOfACrashedBackupIsNoUnknownOutcome) {
+  start_cluster();
+  run_slow_commit(30ms);
+  list_replicas()[1]->crash();
+  simulation_.run_for(3s);
+  const Statistics statistics = client_.get_endpoint().get_statistics();
+  EXPECT_GT(statistics.calls_failed.get_value(), 0U);
+  EXPECT_EQ(statistics.calls_unknown.get_value(), 0U);
 }
 
 TEST_F(ShardedTracingTest, CallIsInterceptedOnceAcrossATakeover) {

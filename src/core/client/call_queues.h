@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "api/stage_divider.h"
 #include "core/client/call_errors.h"
 #include "core/client/expiry_limiter.h"
 #include "core/client/peer.h"
@@ -229,10 +230,11 @@ class CallQueues {
     }
     if (completion.status == Status::kOk) {
       ++statistics_.calls_succeeded;
-      statistics_.call_latency.record_duration(now - call.submit_time);
+      if (!is_long_poll(call.method)) statistics_.call_latency.record_duration(now - call.submit_time);
     } else {
       ++statistics_.calls_failed;
-      if (completion.execution == Execution::kUnknown) ++statistics_.calls_unknown;
+      if (completion.execution == Execution::kUnknown && !is_long_poll(call.method))
+        ++statistics_.calls_unknown;
     }
     context_.run_callback([&] { call.callback.invoke(completion); });
     call.callback.reset();

@@ -23,6 +23,7 @@ class DelayRecorder;
 [[gnu::always_inline]] inline void count_completion(PeerStatistics& statistics, SlowCallLog& slow_calls,
                                                     const Call& call, Status status, TimePoint now,
                                                     const DelayRecorder* recorder = nullptr) {
+  if (is_long_poll(call.method)) return;
   const auto nanoseconds =
       static_cast<std::uint64_t>(std::max(now - call.submit_time, Duration::zero()).count());
   // The set bit spares std::bit_width an unpredictable branch.
@@ -100,7 +101,7 @@ class DelayRecorder {
   void begin_deferral(DetachedCall& call, TimePoint now) const;
   /// `call` is answered or abandoned.
   void end_deferral(const DetachedCall& call, TimePoint now) const {
-    if (call.state == CallState::kPending && !call.is_completed)
+    if (call.state == CallState::kPending && !call.is_completed && !is_long_poll(call.method))
       add_duration(statistics_->deferred_nanoseconds, now - call.pending_time);
   }
   /// Call it before the completion or resolution of a transmitted call is reported.

@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "api/stage_divider.h"
 #include "endpoint/event_loop.h"
 
 namespace crpc::replication::detail {
 namespace {
+
+static_assert(crpc::detail::is_long_poll(kGetShardMapMethod));
 
 /// A replica without a higher epoch answers after this long, which brings its reason for refusing calls.
 constexpr std::chrono::milliseconds kWatchDuration{200};
