@@ -67,6 +67,14 @@ TEST(ShortResponses, ShortResponsesWithShortTimeoutsKeepTheLinkUseful) {
   EXPECT_GT(goodput, 480);
 }
 
+// The same overload, with the target of 80% of the link's 960 calls/s.
+TEST(ShortResponses, ShortResponsesOnALongPathFillAnOverloadedLink) {
+  Star star;
+  star.start_server({.latency = 5ms}, {.ingress_bits_per_second = 250e6, .egress_bits_per_second = 250e6});
+  star.add_open_loop_clients(40, 4800, {32, 30'000, {.timeout = 100ms}});
+  EXPECT_GT(star.measure_goodput(1s, 1s), 0.8 * 960);
+}
+
 /// One client makes 2,000 small calls per second beside the calls of `start_large_calls`, on a link of
 /// 250 Mbit/s. Returns how many small calls fail in 3 s.
 double count_small_call_failures(MethodId small_method, Duration timeout,

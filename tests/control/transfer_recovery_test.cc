@@ -1,7 +1,5 @@
 // The limit of a server's transfer backlog refuses only what the link cannot carry.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/control_fixture.h"
 
 namespace crpc::testing {
@@ -67,8 +65,7 @@ TEST_F(HandlerOverload, LongResponsesKeepTheGoodput) {
   EXPECT_GT(measure_goodput(1s, 500ms), 850);
 }
 
-// About half of the seeds miss the limit.
-TEST(KnownIssue, LongResponsesKeepTheGoodputWithEverySeed) {
+TEST_F(HandlerOverload, LongResponsesKeepTheGoodputWithEverySeed) {
   double goodput = 1000;
   for (std::uint64_t seed = 1; seed <= 40 && goodput > 850; ++seed) {
     Star star(/*isolated_endpoints=*/true, seed);
@@ -76,7 +73,7 @@ TEST(KnownIssue, LongResponsesKeepTheGoodputWithEverySeed) {
     star.add_open_loop_clients(40, 4000, {32, 70'000, {.timeout = 100ms}});
     goodput = star.measure_goodput(1s, 500ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 850), "goodput");
+  EXPECT_GT(goodput, 850);
 }
 
 // No request is late in the socket, but the pulls are.
@@ -90,7 +87,7 @@ TEST_F(HandlerOverload, LongResponsesKeepTheGoodputInAModerateOverload) {
 }
 
 // A pull passes the socket's queue again, behind further handlers.
-TEST(KnownIssue, FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers) {
+TEST_F(HandlerOverload, FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers) {
   const auto measure_with_size = [](std::uint32_t response_bytes) {
     Star star(/*isolated_endpoints=*/true, /*seed=*/1);
     star.start_inline_server(1ms);
@@ -98,7 +95,7 @@ TEST(KnownIssue, FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers) {
     return star.measure_goodput(800ms, 500ms);
   };
   ASSERT_GT(measure_with_size(32), 850);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_with_size(60'000), 850), "measure_with_size");
+  EXPECT_GT(measure_with_size(60'000), 850);
   EXPECT_GT(measure_with_size(300'000), 850);
 }
 

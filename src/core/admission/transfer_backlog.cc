@@ -41,6 +41,8 @@ bool TransferBacklog::admit_transfer(const NewTransfer& transfer, TimePoint now)
   if (transfer.is_shed_by_client && flow.transfer_count == entries_.size()) return true;
   auto backlog_bytes = static_cast<std::size_t>(std::max(granted_rate_, 0.0) *
                                                 (median_timeout_ / std::chrono::duration<double>(1)));
+  // Short transfers never pause, so the rates that a few need near their deadlines would refuse all others.
+  if (transfer.message_bytes <= kMinPausedBytes) backlog_bytes = std::min(backlog_bytes, remaining_bytes_);
   // A connection's only transfer gets an equal share of the link, however many the others have queued.
   if (flow.transfer_count == 0)
     backlog_bytes = std::min(backlog_bytes, (flows_.size() - 1) * transfer.message_bytes);
@@ -69,6 +71,8 @@ void TransferBacklog::add_transfer(Key key, std::uint64_t connection_id, std::si
   advance_time(now);
   Flow& flow = flows_[connection_id];
   ++flow.transfer_count;
+  is_latest_transfer_short_ = message_bytes <= kMinPausedBytes;
+  remaining_bytes_ += message_bytes;
   Entry& entry = entries_.emplace(key, Entry{flow, message_bytes, key.first - now, may_pause}).first->second;
   set_granted_rate(entry, compute_byte_rate(message_bytes, entry.timeout));
 }
@@ -86,6 +90,7 @@ TransferBacklog::Grant TransferBacklog::record_progress(Key key, std::size_t byt
   Entry& entry = position->second;
   Flow& flow = entry.flow;
   entry.remaining_bytes -= byte_count;
+  remaining_bytes_ -= byte_count;
   flow.sample_bytes += byte_count;
   sample_bytes_ += byte_count;
   if (entry.timeout < kMaxTimeout) update_median(median_timeout_, entry.timeout);
@@ -127,6 +132,7 @@ void TransferBacklog::erase_entry(EntryMap::iterator position) {
   Entry& entry = position->second;
   if (entry.remaining_bytes > 0) limit_flow(entry.flow, sample_start_time_);
   set_granted_rate(entry, 0);
+  remaining_bytes_ -= entry.remaining_bytes;
   if (--entry.flow.transfer_count == 0) {
     entry.flow.is_running = false;
     entry.flow.rate.reset();
@@ -145,7 +151,9 @@ void TransferBacklog::advance_time(TimePoint now) {
   const double sample = compute_byte_rate(std::exchange(sample_bytes_, 0), duration);
   const bool is_in_slow_start = sample >= 2 * throughput_;
   // It falls slowly, because pauses and refusals cause a dip while the remaining congestion windows grow.
-  const double weight = std::min(1.0, (has_paused_transfer_ ? 1.0 : 4.0) * duration / median_timeout_);
+  // Short transfers cannot speed up at all, so a throughput that followed the dip would deepen it.
+  const double weight = std::min(
+      1.0, (has_paused_transfer_ || is_latest_transfer_short_ ? 1.0 : 4.0) * duration / median_timeout_);
   throughput_ = std::max(sample, throughput_ + weight * (sample - throughput_));
   std::erase_if(flows_, [now](const auto& item) {
     return item.second.transfer_count == 0 && now >= item.second.limit_end_time;

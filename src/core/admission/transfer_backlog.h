@@ -94,9 +94,11 @@ class TransferBacklog {
   std::size_t sample_bytes_ = 0;
   double throughput_ = 0;
   double granted_rate_ = 0;
+  std::size_t remaining_bytes_ = 0;
   /// At the latest sample.
   std::size_t late_flow_count_ = 0;
   bool has_paused_transfer_ = false;
+  bool is_latest_transfer_short_ = false;
 };
 
 }  // namespace crpc::detail

@@ -52,6 +52,9 @@ bool AdmissionController::refuse_for_overload(ServerConnection& connection, cons
 RefusalReason AdmissionController::check_link(const ServerConnection& connection,
                                               const RegisteredMethod& method, std::size_t request_bytes,
                                               std::size_t response_bytes, Duration time_remaining) const {
+  // Each round trip of a transfer passes the socket's queue again, which the throughput shows only later.
+  constexpr int kQueuePassCount = 16;
+  time_remaining -= kQueuePassCount * (now_ - arrival_time_);
   const auto admit_message = [&](TransferBacklog& backlog, std::size_t message_bytes,
                                  std::size_t pending_bytes, bool is_shed_by_client) {
     if (message_bytes < kMinTrackedTransferBytes) return true;

@@ -127,11 +127,13 @@ void ServerEngine::handle_staged_packets(const ReceivedBatch& batch, Duration qu
 void ServerEngine::finish_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
   handle_staged_packets(batch, queue_delay, now);
   dispatcher_.get_held_calls().finish_batch();
+  // A slow handler is no work of a transfer, and longer intervals would only leave the thread idle.
+  const TimePoint handler_end_time = std::max(now, admission_.get_time());
   admission_.end_batch(replies_.get_connection(), now);
   if (group_) replies_.record_work(now);
   if (const ServerConnection* connection = replies_.get_connection();
       connection != nullptr && connection->is_highest_packet_bulk)
-    finish_transfer_batch(now);
+    finish_transfer_batch(handler_end_time);
 }
 
 // What a byte costs differs tenfold between hosts, so the share of transfers is measured in time.
