@@ -15,6 +15,14 @@ TEST(OverloadScenario, OneSessionWorksOffTheBacklogOfAPause) {
   expect_goals_to_be_met("backlog-after-pause");
 }
 
+// The callbacks need 1.8 times the thread's time.
+TEST(OverloadScenario, SlowCallbacksLeaveFewOutcomesUnknown) {
+  const Score score = score_scenario(make_cpu_load_scenario(
+      {.is_fan_out = true, .peer_count = 20, .call_time = 50us, .timeout = 12ms, .load_factor = 1.8}));
+  ASSERT_GT(score.goodput_fraction, 0.8);
+  EXPECT_LT(score.unknown_fraction, 0.01);
+}
+
 TEST(OverloadScenario, ShortTimeoutsKeepGoodput) { expect_goals_to_be_met("short-timeouts"); }
 
 TEST(OverloadScenario, LateCallsAndTheirCancellationsDoNotSustainTheQueue) {

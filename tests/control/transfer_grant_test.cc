@@ -1,7 +1,5 @@
 // Grants limit only the transfers that share an overloaded link.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/control_fixture.h"
 #include "core/server/call_holder.h"
 
@@ -174,11 +172,10 @@ TEST(LimitedConnection, TwoWayTransfersDoNotStarveBesideLargeRequests) {
 }
 
 // An equal share is 7 calls.
-TEST(KnownIssue, DozensOfClientsAllProgressOnAnOverloadedLink) {
-  std::uint64_t success_count = 2;
-  for (std::uint64_t seed = 11; seed <= 50 && success_count >= 2; ++seed)
-    success_count = count_min_successes(24, {1 << 20, 32, {.timeout = 2s}}, seed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(success_count, 2U), "success_count");
+TEST(LimitedConnection, DozensOfClientsAllProgressOnAnOverloadedLink) {
+  // On these seeds a client starves if it sends calls that have less time than its recent ones needed.
+  for (const std::uint64_t seed : {11U, 16U, 20U})
+    EXPECT_GE(count_min_successes(24, {1 << 20, 32, {.timeout = 2s}}, seed), 2U) << seed;
 }
 
 // The three connections that were never late fill the link, and keep a backlog.

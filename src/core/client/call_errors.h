@@ -26,13 +26,13 @@ inline CallError describe_queue_timeout(const Call& call) {
 inline CallError describe_shed_call(const Call& call, double heavy_loss_rate) {
   if (heavy_loss_rate > 0) {
     return {Status::kTimeout,
-            {"the path to the server loses {value}% of its datagrams: the call spent half of its timeout of "
-             "{limit} us in the client's queue",
+            {"the path to the server loses {value}% of its datagrams: the call spent too much of its timeout "
+             "of {limit} us in the client's queue",
              static_cast<std::uint64_t>(100 * heavy_loss_rate), call.get_timeout_us()}};
   }
   return {Status::kServerOverloaded,
-          {"the server or the path is overloaded: the call spent half of its timeout of {value} us in the "
-           "client's queue",
+          {"the server or the path is overloaded: the call spent too much of its timeout of {value} us in "
+           "the client's queue",
            call.get_timeout_us()}};
 }
 

@@ -182,6 +182,7 @@ void CallExchange::abandon_call(std::uint64_t sequence, const CallError& error, 
 void CallExchange::abandon_call(DetachedCall& call, const CallError& error, TimePoint now) {
   Completion completion = describe_error(call, error);
   delays_.end_deferral(call, now);
+  if (error.status == Status::kTimeout) transfers_.record_duration(call, now);
   // Only an unknown outcome has a resolution. The pull continues, and delivers the response as that.
   if (call.state == CallState::kPulling && call.awaits_resolution())
     completion.execution = Execution::kUnknown;
@@ -629,6 +630,7 @@ ClientHeader CallExchange::make_header(std::size_t queued_count) const {
 }
 
 const Call* CallExchange::find_next_call() const {
+  if (!deadlines_.empty() && deadlines_.begin()->state == CallState::kPending) return &*deadlines_.begin();
   const Range lost = lost_requests_.empty() ? Range{} : lost_requests_.front();
   for (std::uint64_t sequence = std::max(lost.begin, calls_.window.get_watermark()); sequence < lost.end;
        ++sequence) {

@@ -62,6 +62,7 @@ inline void ConnectionLink::handle_ack(const AckHeader& ack, std::uint64_t packe
     context_.pull_pacer.record_batch(is_bulk && context_.client_bulk_delay.get_byte_count() > 0, queue_delay);
     if (is_bulk) context_.client_bulk_delay.record_batch(connection_id_, queue_delay, now);
     liveness_.record_new_ack(ack_delay);
+    exchange.get_shedder().record_socket_delay(queue_delay, send_time, now);
   }
   liveness_.record_datagram();
   DelayRecorder& delays = exchange.get_delays();

@@ -51,7 +51,7 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
     uncopied = {uncopied.data(), uncopied.size() + entry_bytes};
     run_bytes += entry_bytes;
     queue_time += now - call.submit_time;
-    if (is_first && shedder.has_had_late_call()) LoadShedder::record_transmission(call, now);
+    if (is_first) shedder.record_small_transmission(call, now);
     if (call.is_timed()) [[unlikely]]
       call.record_transmission(builder.get_paced_time(), now);
     call.transmission.record_request(is_first, now - call.submit_time);

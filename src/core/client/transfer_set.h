@@ -58,9 +58,12 @@ class TransferSet {
 
   /// `call` has its response, and so has made room for another transfer.
   void record_success(const DetachedCall& call, TimePoint now) {
-    if (!call.transfer) return;
-    backoff_.record_admission(call);
-    if (call.transfer->start_time != TimePoint{})
+    if (call.transfer) backoff_.record_admission(call);
+    record_duration(call, now);
+  }
+  /// `call` has its response, or has timed out.
+  void record_duration(const DetachedCall& call, TimePoint now) {
+    if (call.transfer && call.transfer->start_time != TimePoint{})
       call_duration_ += (now - call.transfer->start_time - call_duration_) / 4;
   }
   /// Returns the mean time from the first PUSH of a call to its response.
