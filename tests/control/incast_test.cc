@@ -45,6 +45,21 @@ TEST(Incast, DeeperIncastOnASlowLinkTimesNoCallOut) {
   EXPECT_EQ(star.count_failures(), 0);
 }
 
+// The few lossy flows among the first calls leave the server a load that is far too low.
+TEST(Incast, SimultaneousStartOfConnectedClientsTimesNoCallOut) {
+  Star star(true, 1);
+  star.start_server({.faults = kStandardLoss}, {.ingress_bits_per_second = 250e6});
+  for (int index = 0; index < 300; ++index) {
+    star.add_client({272, 32, {.timeout = 100ms}}).issue_call();
+    star.simulation.run_for(100us);
+  }
+  star.simulation.run_for(20ms);
+  for (CallStream& stream : star.workload.streams) stream.start_closed_loop(16);
+  ASSERT_GT(star.measure_goodput(0s, 400ms), 70'000);
+  EXPECT_EQ(star.count_failures(), 0);
+  EXPECT_LT(star.count_queue_drops(), 2000);
+}
+
 // The link carries about two thirds of the calls, so every sender has late ones.
 TEST(Incast, OverloadOfASlowLinkLeavesFewCallsUnknown) {
   Star star(true, 1);

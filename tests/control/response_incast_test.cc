@@ -14,14 +14,16 @@ void start_incast_senders(Star& star) {
   for (int index = 0; index < 300; ++index) star.add_client(kIncastCall).start_closed_loop(8);
 }
 
-/// The deferred calls finish 5 us apart, as on a worker pool.
-void start_worker_incast(Star& star) {
+/// The deferred calls finish 5 us apart, as on a worker pool. Their responses leave at multiples of `period`.
+void start_worker_incast(Star& star, Duration period = 1ns) {
   star.simulation.set_default_link({.faults = kStandardLoss});
-  const auto register_method = [](Endpoint& endpoint) {
-    endpoint.register_method(kSizedMethod, [&endpoint, end_time = TimePoint{}](ServerCall call) mutable {
-      end_time = std::max(end_time, endpoint.get_time()) + 5us;
-      respond_after(endpoint, end_time - endpoint.get_time() + 50us, std::move(call));
-    });
+  const auto register_method = [period](Endpoint& endpoint) {
+    endpoint.register_method(
+        kSizedMethod, [&endpoint, period, end_time = TimePoint{}](ServerCall call) mutable {
+          end_time = std::max(end_time, endpoint.get_time()) + 5us;
+          const Duration wait = (period - end_time.time_since_epoch() % period) % period;
+          respond_after(endpoint, end_time - endpoint.get_time() + wait + 50us, std::move(call));
+        });
   };
   star.server = &star.simulation.add_server(register_method, {.hardware = kResponseLink});
   start_incast_senders(star);
@@ -55,20 +57,26 @@ TEST(WorkerIncast, CallsRarelyTimeOutAfterTheStart) {
 }
 
 // Inline handlers reach 105,000 calls/s.
-TEST(KnownIssue, IncastOfWorkerResponsesKeepsItsGoodput) {
+TEST(WorkerIncast, IncastOfWorkerResponsesKeepsItsGoodput) {
   Star star(true, 1);
   start_worker_incast(star);
-  const double goodput = star.measure_goodput(500ms, 500ms);
-  ASSERT_GT(goodput, 65'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 95'000) << "each outcome takes a datagram",
-                          "each outcome takes a datagram");
+  EXPECT_GT(star.measure_goodput(500ms, 500ms), 95'000);
 }
 
-TEST(KnownIssue, IncastOfWorkerResponsesStartsWithoutTimeouts) {
+TEST(WorkerIncast, IncastOfWorkerResponsesStartsWithoutTimeouts) {
   Star star(true, 1);
   start_worker_incast(star);
   ASSERT_GT(star.measure_goodput(0s, 300ms), 40'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "calls time out", "calls time out");
+  EXPECT_EQ(star.count_failures(), 0);
+}
+
+// As if the workers shared their CPUs with other threads. One period's responses exceed the queue.
+TEST(KnownIssue, IncastOfResponsesInBurstsKeepsItsGoodput) {
+  Star star(true, 1);
+  start_worker_incast(star, 3ms);
+  const double goodput = star.measure_goodput(500ms, 500ms);
+  ASSERT_GT(goodput, 65'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 95'000) << "outcomes are not paced", "outcomes are not paced");
 }
 
 }  // namespace

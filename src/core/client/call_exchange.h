@@ -154,6 +154,7 @@ class CallExchange {
   /// Writes copies of the unanswered requests among `sequences`. Each takes a shared credit of
   /// its session, and is omitted if none is free.
   void write_request_copies(PacketBuilder& builder, Range sequences);
+  bool is_poll_due(TimePoint now) const { return now >= poller_.get_flush_time(); }
   void expedite_poll() { poller_.expedite_poll(); }
   /// Returns when a frame other than a new request must leave.
   TimePoint get_flush_time() const {
@@ -163,7 +164,7 @@ class CallExchange {
     return std::min({query_time, poller_.get_flush_time(), releases_.get_flush_time()});
   }
 
-  /// Returns the first call that write_small_frames would send or retransmit, or null.
+  /// Returns the first call that write_small_frames would poll for, retransmit or send, or null.
   const Call* find_next_call() const;
 
   /// Returns when run_timers next has work.

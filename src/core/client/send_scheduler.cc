@@ -156,8 +156,10 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
     if (now < compute_small_batch_time(is_validated)) return;
   }
   PacketBuilder builder = begin_batch(TrafficClass::kSmall, get_small_pacer().get_free_window(), now);
+  // After an overflow a POLL draws a datagram of lost outcomes, which is all that the window allows.
+  const bool is_poll_charged = flows_[TrafficClass::kSmall].is_share_reduced() && exchange_.is_poll_due(now);
   const bool has_new_calls =
-      exchange_.get_unsent_count() > 0 && is_validated && now >= get_backoff_end_time();
+      exchange_.get_unsent_count() > 0 && is_validated && now >= get_backoff_end_time() && !is_poll_charged;
   const std::uint64_t first_packet_number = channel_.next_packet_number;
   const std::size_t unsent_count = exchange_.get_unsent_count();
   Duration timeout{};
@@ -168,6 +170,7 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   }
   builder.set_paced_time(std::max(get_batch_end_time(), get_small_pacer().get_departure_time()));
   exchange_.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0);
+  if (is_poll_charged) builder.add_answer_bytes(builder.get_free_answer_bytes());
   // The difference includes the calls that were shed.
   if (unsent_count > exchange_.get_unsent_count() && !builder.is_empty())
     schedule_copies(builder, unsent_count - exchange_.get_unsent_count());

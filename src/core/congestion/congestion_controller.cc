@@ -43,6 +43,8 @@ constexpr double kSparseBytes = 3 * kDatagramBytes;
 constexpr Duration kMaxGap = std::chrono::seconds(1);
 /// The mean rate describes an incast only after this many rounds.
 constexpr double kIncastStartRounds = 8;
+/// The first datagrams of fewer clients fit a shallow queue.
+constexpr int kMinIncastClientCount = 64;
 /// With a larger share, the queue target holds a datagram of each flow, so no flow needs an ack gap.
 constexpr double kMaxGapShare = 0.25;
 /// An ack rounds the server's client count up to a power of two.
@@ -239,6 +241,12 @@ bool CongestionController::measure_round(const AckSample& sample) {
 
 void CongestionController::update_share(const AckSample& sample) {
   share_.fraction = compute_unit_share(sample.load);
+  // The server's load needs up to 100 ms to show that connected clients have started together.
+  const bool is_starting = limited_round_count_ < kIncastStartRounds;
+  if (is_starting && traffic_class_ == TrafficClass::kSmall && !is_incast() && delay_ > base_rtt_ &&
+      static_cast<double>(round_.max_bytes_in_flight) >= kSingleDatagramBytes &&
+      sample.client_count >= kMinIncastClientCount && losses_.get_mean_rate() > kMaxFullGrowthLossRate)
+    share_.fraction = kIncastShare / 2;
   peak_rate_.record_link_rate((1 - losses_.get_mean_rate()) * decode_rate(sample.load.total_rate));
 
   // The load lags behind a flow that has just started, and lacks one that is not cwnd-limited.
@@ -249,7 +257,7 @@ void CongestionController::update_share(const AckSample& sample) {
   // matter for the timeout, the others cannot wait for it to fall, so the server's client count gives the
   // share.
   const double equal_rate = decode_rate(sample.load.total_rate) / sample.client_count;
-  is_share_reduced_ = is_incast_overflowing() && limited_round_count_ < kIncastStartRounds &&
+  is_share_reduced_ = is_incast_overflowing() && is_starting &&
                       kDatagramBytes > equal_rate * to_microseconds(pacer_.limits.max_gap) / 4;
   if (is_share_reduced_)
     share_.rate = std::clamp(kClientCountMargin * equal_rate, share_.rate / 2, share_.rate);
@@ -325,6 +333,9 @@ void CongestionController::update_target(const AckSample& sample) {
     // A probe that did not empty the queue of an incast has measured that queue.
     const bool has_overflow = losses_.get_current_rate() > kOverflowLossRate;
     if (is_incast() && has_overflow) prober_.set_floor(0);
+    // The rates of an overflow include dropped bytes, so the link's own rate would later pass for cross
+    // traffic.
+    if (is_incast_overflowing()) peak_rate_.reset_rate(0);
     target_.update_for_small_calls(share_, delay_, has_overflow, prober_);
   }
   target_delay_ = target_.get_bytes() / share_.rate;

@@ -59,6 +59,8 @@ class CongestionController {
   bool is_accelerating() const;
   /// True if equal shares of the link need longer gaps than the timeouts allow.
   bool is_link_overloaded() const { return round_time_ > to_microseconds(pacer_.limits.max_gap); }
+  /// True in the first rounds of an incast that overflows a slow link.
+  bool is_share_reduced() const { return is_share_reduced_; }
   Pacer& get_pacer() { return pacer_; }
   const Pacer& get_pacer() const { return pacer_; }
   const SendLimits& get_limits() const { return pacer_.limits; }

@@ -14,6 +14,10 @@ constexpr Duration kMaxSampleDuration = std::chrono::milliseconds(100);
 constexpr double kMaxSlowLinkRate = 80;
 constexpr double kIncastMeanBytes = 100000;
 constexpr Duration kMinIncastMeanInterval = std::chrono::milliseconds(2);
+/// A lost answer also wastes a part of its request's bytes.
+constexpr double kRepetitionWeight = 1.5;
+/// Keeps a single lossy flow above kIncastShare.
+constexpr double kMinDeliveredFraction = 0.125;
 
 }  // namespace
 
@@ -24,7 +28,10 @@ bool LinkMeter::try_add_report(const LoadReport& report, TimePoint now) {
     start_time_ = report.arrival_time != TimePoint{} ? report.arrival_time : now;
   for (const auto direction : {LoadReport::kReceived, LoadReport::kSent})
     sample_.byte_counts[direction] += report.byte_counts[direction];
-  sample_.weighted_rate_sum += report.weighted_rate_sum;
+  // Each sender of an incast needs many rounds to measure the loss of answers, so the mean rate omits it.
+  sample_.weighted_rate_sum +=
+      std::max(report.weighted_rate_sum - kRepetitionWeight * report.repeated_rate_sum,
+               kMinDeliveredFraction * report.weighted_rate_sum);
   mean_sample_bytes_ +=
       static_cast<double>(report.byte_counts[LoadReport::kReceived] + report.byte_counts[LoadReport::kSent]);
   sample_.arrival_time = std::max(sample_.arrival_time, report.arrival_time);

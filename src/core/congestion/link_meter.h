@@ -15,6 +15,8 @@ struct LoadReport {
   std::array<std::size_t, 2> byte_counts{};
   /// The sum of each packet's size times the rate of its flow.
   double weighted_rate_sum = 0;
+  /// The part of that which is due to repeated answers.
+  double repeated_rate_sum = 0;
   /// Of the latest packet, or TimePoint{}.
   TimePoint arrival_time;
 };
@@ -68,6 +70,10 @@ class LinkMeterPort {
     if (rate_code == 0) return;
     report_.byte_counts[direction] += byte_count;
     report_.weighted_rate_sum += static_cast<double>(byte_count) * decode_rate(rate_code);
+  }
+  /// `byte_count` bytes of a sent packet repeat an answer, whose first copy was probably dropped.
+  void record_repetition(std::size_t byte_count, std::uint8_t rate_code) {
+    if (rate_code != 0) report_.repeated_rate_sum += static_cast<double>(byte_count) * decode_rate(rate_code);
   }
   /// Records when a packet arrived, unless `rate_code` is zero. It may be kResumedRateCode.
   void record_arrival(TimePoint arrival_time, std::uint8_t rate_code) {

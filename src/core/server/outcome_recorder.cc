@@ -28,7 +28,7 @@ void OutcomeRecorder::record_answer(std::uint64_t sequence, SideEntry* entry, An
                                     ByteView payload) {
   if (entry == nullptr) return replies_.write_new_answer(sequence, kind, payload);
   replies_.get_connection()->side_table.store_answer(*entry, kind, payload, memory_);
-  replies_.write_side_entry(*entry);
+  replies_.write_late_answer(*entry);
 }
 
 void OutcomeRecorder::record_failure(std::uint64_t sequence, SideEntry* entry, const Reply& reply) {

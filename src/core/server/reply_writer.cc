@@ -1,5 +1,6 @@
 #include "core/server/reply_writer.h"
 
+#include "core/congestion/queue_target.h"
 #include "core/server/thread_context.h"
 
 namespace crpc::detail {
@@ -12,6 +13,8 @@ constexpr Duration kMinHoldDuration = std::chrono::microseconds(20);
 constexpr Duration kMaxHoldDuration = std::chrono::milliseconds(1);
 /// Four datagrams at 1 Gbit/s.
 constexpr Duration kMaxAckDelay = std::chrono::microseconds(50);
+/// The senders of an incast wait for this part of the interval between their datagrams.
+constexpr double kIncastHoldFraction = 1.0 / 16;
 /// A POLL takes no part of the congestion window, so its reply is short.
 constexpr std::uint64_t kMaxDatagramsPerPoll = 4;
 
@@ -30,17 +33,30 @@ void ReplyWriter::end_reply() {
   if (!(has_deferral_ || is_ack_delayable_) || must_send_ || has_frames() ||
       connection_->find_ack_queue() != nullptr)
     return send_reply();
-  const Duration duration =
-      has_deferral_ ? std::clamp(batch_delay_.get_delay(), kMinHoldDuration, kMaxHoldDuration) : kMaxAckDelay;
+  const Duration duration = has_deferral_
+                                ? std::clamp(std::max(batch_delay_.get_delay(), compute_incast_hold()),
+                                             kMinHoldDuration, kMaxHoldDuration)
+                                : kMaxAckDelay;
   held_replies_.push_back(
       {connection_->id, connection_->channel.next_packet_number, context_.clock->get_time() + duration});
   writer_.discard_batch();
   connection_ = nullptr;
 }
 
+Duration ReplyWriter::compute_incast_hold() const {
+  const double mean_rate = decode_rate(link_load_.mean_rate);
+  if (connection_->backlogged_rate == 0 || mean_rate >= kIncastShare * decode_rate(link_load_.total_rate))
+    return Duration::zero();
+  return from_microseconds(kIncastHoldFraction * kDatagramBytes / mean_rate);
+}
+
 void ReplyWriter::send_reply() {
+  auto& entries = connection_->side_table.unreported_entries;
+  for (auto next = entries.begin(); next != entries.end();) {
+    if (SideEntry& entry = *next++; entry.is_finished()) write_side_entry(entry);
+  }
   const bool has_new_answer = run_ != nullptr && run_type_ != RunType::kRepeatedAnswers;
-  for (auto& entries = connection_->side_table.unreported_entries; !entries.empty(); entries.pop_front()) {
+  for (; !entries.empty(); entries.pop_front()) {
     SideEntry& entry = entries.front();
     const AnswerKind kind = entry.request ? AnswerKind::kReceiving : AnswerKind::kPending;
     write_entry(RunType::kRepeatedAnswers, entry.sequence, kind, {});
@@ -216,12 +232,23 @@ void ReplyWriter::write_deferral(SideEntry& entry, bool is_new_call) {
   write_side_entry(entry);
 }
 
+void ReplyWriter::write_late_answer(SideEntry& entry) {
+  SideTable& table = connection_->side_table;
+  if (table.count_running_calls() == 0 || compute_incast_hold() < kMinHoldDuration)
+    return write_side_entry(entry);
+  if (!is_linked<SideEntry>(entry)) table.unreported_entries.push_back(entry);
+  has_deferral_ = true;
+  must_send_ = writer_.get_datagram_count() > 1;
+}
+
 void ReplyWriter::write_side_entry(SideEntry& entry, bool is_polled) {
   SideTable& table = connection_->side_table;
   if (!entry.is_finished()) {
     if (!is_linked<SideEntry>(entry)) table.unreported_entries.push_back(entry);
     return;
   }
+  if (entry.packet_number != 0 && entry.answer != nullptr)
+    context_.server_link.record_repetition(entry.answer->get_entry_bytes(), connection_->backlogged_rate);
   write_outcome(entry, is_polled);
   entry.packet_number = writer_.get_packet_number();
   unlink_element<SideEntry>(entry);
@@ -262,7 +289,8 @@ void ReplyWriter::answer_repeated_request(std::uint64_t sequence) {
   repeat_answer(sequence);
   const bool is_unanswered =
       cursor == writer_.get_cursor() && connection_->side_table.count_running_calls() > 0;
-  if (is_unanswered && connection_->owed_copy_count < kMaxBatchDatagrams) ++connection_->owed_copy_count;
+  if (is_unanswered && connection_->backlogged_rate == 0 && connection_->owed_copy_count < kMaxBatchDatagrams)
+    ++connection_->owed_copy_count;
 }
 
 void ReplyWriter::repeat_answer(std::uint64_t sequence) {
@@ -281,6 +309,7 @@ void ReplyWriter::repeat_answer(std::uint64_t sequence) {
       answer->get_payload().size() > channel.get_small_message_limit()) {
     write_range(sequence, answer->get_payload(), {0, channel.get_fragment_bytes()}, true);
   } else {
+    context_.server_link.record_repetition(answer->get_entry_bytes(), connection_->backlogged_rate);
     write_entry(RunType::kRepeatedAnswers, sequence, answer->get_kind(), answer->get_payload());
   }
 }

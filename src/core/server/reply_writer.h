@@ -76,9 +76,13 @@ class ReplyWriter {
   /// With `is_polled`, it sends only the first bytes of a large response, of which the client may already
   /// know.
   void write_side_entry(SideEntry& entry, bool is_polled = false);
+  /// As write_side_entry for a small answer. In an incast it joins the held reply while other calls of the
+  /// connection run, because a datagram for each would waste a quarter of the link.
+  void write_late_answer(SideEntry& entry);
   /// Repeats what the connection records about `sequence`, if anything.
   void repeat_answer(std::uint64_t sequence);
-  /// As repeat_answer. If the call is still running, its answer will leave twice.
+  /// As repeat_answer. If the call is still running, its answer will leave twice, unless the flow is
+  /// cwnd-limited.
   void answer_repeated_request(std::uint64_t sequence);
   /// `rate` is in bytes per second. Zero pauses the transfer of `sequence`.
   void write_grant(std::uint64_t sequence, double rate) {
@@ -133,6 +137,8 @@ class ReplyWriter {
     AnswerEntry::encode_entry(writer_.append_bytes(entry_bytes), kind, payload);
   }
 
+  /// Returns how long the open reply may wait because its flow is one of an incast, or zero.
+  Duration compute_incast_hold() const;
   void write_outcome(SideEntry& entry, bool is_polled);
   void begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes);
   void begin_batch();

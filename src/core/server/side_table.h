@@ -72,7 +72,7 @@ class SideTable {
   void add_held_call() { ++running_call_count_; }
   void remove_held_call() { --running_call_count_; }
 
-  /// Unfinished calls whose state the next ack must follow.
+  /// Calls whose state or outcome the next ack must follow.
   EntryList unreported_entries;
   /// Finished calls whose outcome the client may have missed, in order of `packet_number`.
   EntryList sent_outcomes;
