@@ -27,8 +27,11 @@ class RetryPolicy {
   /// True if a call to `method` may be repeated although `resolution` leaves its outcome unknown.
   bool is_repeatable(MethodId method, const CallResult& resolution) const {
     return (resolution.status == Status::kSessionReset || resolution.status == Status::kServerRestarted) &&
-           (std::ranges::count(idempotent_methods_, method) != 0 ||
-            (options_.is_idempotent != nullptr && options_.is_idempotent(method)));
+           is_idempotent(method);
+  }
+  bool is_idempotent(MethodId method) const {
+    return std::ranges::count(idempotent_methods_, method) != 0 ||
+           (options_.is_idempotent != nullptr && options_.is_idempotent(method));
   }
 
   /// The budget is thread-safe, unlike the members below.

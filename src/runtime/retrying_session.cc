@@ -130,6 +130,15 @@ class RetryingSession final : public RedirectableSession, public RetryHandler {
     }
   }
 
+  bool can_repeat_call(const Call& call) override {
+    bool is_idempotent = false;  // The predicate is the application's code, and may throw.
+    EventLoop::get_current().get_context().run_callback(
+        [&] { is_idempotent = policy_.is_idempotent(call.method); });
+    if (!is_idempotent) return false;
+    const std::lock_guard lock(mutex_);
+    return policy_.can_retry(1, call.deadline - get_time());
+  }
+
   void recycle_call(RetriedCall& call) {
     call.reset_state();
     if (!calls_.return_call(call)) return;

@@ -25,6 +25,44 @@ TEST_F(IdempotentRetryTest, ListedMethodRunsAgainAfterARestart) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
+TEST_F(IdempotentRetryTest, OnlyAListedMethodMovesFromAServerThatStaysDown) {
+  client = &add_client();
+  for (const BalancingPolicy policy : {BalancingPolicy::kOrdered, BalancingPolicy::kFewestOutstanding}) {
+    for (const bool is_listed : {true, false}) {
+      const std::array<testing::Node*, 2> servers{&add_server(), &add_server()};
+      const Session plain_session = client->get_endpoint().open_session(
+          ServerName({servers[0]->get_address(), servers[1]->get_address()}),
+          {.service_name = ServiceName::make_unnamed(), .balancing_policy = policy});
+      session =
+          make_retrying_session(plain_session, {.is_idempotent = is_listed ? is_deferring_method : nullptr});
+      deferred_calls.clear();
+      const TrackedCall& call = start_deferred_call("", {.timeout = 1s});
+      servers[servers[0]->get_endpoint().get_statistics().handlers_run > 0 ? 0 : 1]->crash();
+      simulation.run_for(500ms);
+      ASSERT_EQ(deferred_calls.size(), is_listed ? 2U : 1U);
+      if (is_listed) {
+        deferred_calls.back().respond(as_bytes("a"));
+        EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+      } else {
+        EXPECT_THAT(wait_for_completion(call), HasError(Status::kTimeout, Execution::kUnknown, ""));
+        wait_for_resolution(call);
+      }
+    }
+  }
+}
+
+TEST_F(IdempotentRetryTest, CallWaitsForItsOnlyServer) {
+  start_nodes();
+  session = make_retrying_session(session, {.is_idempotent = is_deferring_method});
+  const TrackedCall& call = start_deferred_call("", {.timeout = 5s});
+  server->pause();
+  simulation.run_for(2s);
+  server->resume();
+  deferred_calls.back().respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+  EXPECT_EQ(execution_count, 1U);
+}
+
 TEST_F(IdempotentRetryTest, OtherMethodIsNotRepeated) {
   const TrackedCall& call =
       restart_during_call({.is_idempotent = [](MethodId method) { return method == kEcho; }});

@@ -66,6 +66,8 @@ class alignas(64) RetryHandler : public CallExtras, public boost::intrusive_ref_
   virtual void adopt_call(Call& call, const Completion& completion, CallQueues& queues) noexcept = 0;
   virtual void adopt_refused_call(const Submission& submission, const CallOptions& options, CallId id,
                                   const Completion& completion, CallCallback& callback) noexcept = 0;
+  /// True if `call` would get another attempt although this one may have run.
+  virtual bool can_repeat_call(const Call& call) = 0;
 
   /// Also loads the preceding cache line, which a callback reads if it calls the same session again.
   void prefetch_state() const {
@@ -170,11 +172,14 @@ struct Call : CallFlags {
   bool is_cancelled_in_handler() const { return is_completed && state == CallState::kPending; }
   bool is_transferring() const { return state == CallState::kPushing || state == CallState::kPulling; }
   bool awaits_resolution() const { return extras != nullptr && (has_retry_handler || extras->on_resolution); }
+  RetryHandler& get_retry_handler() const {
+    return has_shared_extras ? static_cast<RetryHandler&>(*extras) : *extras->retry_handler;
+  }
   RetryHandler& take_retry_handler() {
-    has_retry_handler = false;
-    if (!has_shared_extras) return *extras->retry_handler;
-    has_shared_extras = false;
-    return static_cast<RetryHandler&>(*std::exchange(extras, nullptr));
+    RetryHandler& handler = get_retry_handler();
+    if (has_shared_extras) extras = nullptr;
+    has_retry_handler = has_shared_extras = false;
+    return handler;
   }
   bool is_timed() const { return (parameter_flags & CallParameters::kTimingFlag) != 0; }
   /// Requires is_timed. The call has waited for batching or pacing until `paced_time`.

@@ -11,8 +11,6 @@ namespace {
 constexpr std::size_t kWindowHeadroom = 4;
 /// Pending calls are queried singly once POLLs have met gaps for the give_up_timeout divided by this.
 constexpr int kPollGapTimeoutDivisor = 8;
-/// Further slots lengthen the batches behind which the server's other clients wait, up to about this.
-constexpr Duration kMaxPromptDelay = std::chrono::microseconds(400);
 
 ByteView get_block_metadata(const Call& call) {
   return {call.request + call.request_bytes, call.get_metadata_bytes()};
@@ -194,7 +192,8 @@ void CallExchange::abandon_call(DetachedCall& call, const CallError& error, Time
       completion.execution = Execution::kNotExecuted;
     erase_call(deadlines_, call);
     call.state == CallState::kPulling ? transfers_.demote_pull(call) : query_call(call);
-    report_outcome(call, completion, false, now);
+    // After this status, a RetryHandler repeats the call instead of awaiting its resolution.
+    report_outcome(call, completion, error.status == Status::kSessionReset, now);
     return;
   }
   if (completion.execution == Execution::kExecuted)
@@ -285,7 +284,7 @@ void CallExchange::fail_hung_calls(const CallError& error, TimePoint now) {
 // The server's frames.
 
 void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, Duration excess_rtt, TimePoint now) {
-  is_server_prompt_ = excess_rtt < kMaxPromptDelay;
+  excess_rtt_ = excess_rtt;
   calls_.raise_sequence_limit(ack.window_order);
   decode_server_frames(frames, [&](const auto& frame) { handle_frame(frame, now); });
   if (transfers_.is_awaiting_memory()) [[unlikely]]
@@ -318,9 +317,9 @@ void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
     success.payload = answer.get_payload();
     Call& call = calls_.window[sequence];
     if (!queues_.must_postpone_callback(call)) [[likely]]
-      return end_call(call, success, now, is_server_prompt_);
+      return end_call(call, success, now, excess_rtt_);
     call.state = CallState::kDone;
-    release_slot(call, is_server_prompt_);
+    release_slot(call, excess_rtt_);
     delays_.record_outcome(call, success, now);
     queues_.postpone_callback(std::move(call), success.payload);
   });

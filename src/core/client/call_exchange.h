@@ -229,10 +229,10 @@ class CallExchange {
     queues_.acquire_slot(call);
   }
   /// Returns the slot of `call`, which then is no longer this object's.
-  void release_slot(Call& call, bool is_prompt = false) {
+  void release_slot(Call& call, Duration excess_rtt = Duration::max()) {
     --call_count_;
     release_copy_credit(call);
-    queues_.release_slot(call, calls_.get_usage(call), is_prompt);
+    queues_.release_slot(call, calls_.get_usage(call), excess_rtt);
   }
   /// Returns false if the request of `call` is not to be copied. Its retransmissions share one credit.
   bool try_acquire_copy_credit(Call& call);
@@ -250,9 +250,9 @@ class CallExchange {
   }
   /// Returns the slot of `call` and reports its final outcome, unless that was done before.
   [[gnu::always_inline]] void end_call(Call& call, const Completion& completion, TimePoint now,
-                                       bool is_prompt = false) {
+                                       Duration excess_rtt = Duration::max()) {
     call.state = CallState::kDone;
-    release_slot(call, is_prompt);
+    release_slot(call, excess_rtt);
     report_outcome(call, completion, true, now);
     queues_.release_session(*call.session);
   }
@@ -361,7 +361,7 @@ class CallExchange {
   Duration outcome_delay_{};
   bool has_small_call_ = false;
   /// See ClientSession::adapt_extra_slots.
-  bool is_server_prompt_ = false;
+  Duration excess_rtt_{};
   bool is_stalled_ = false;
   StallDetector watermark_stall_detector_;
   StallDetector poll_stall_detector_;

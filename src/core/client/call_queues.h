@@ -117,12 +117,12 @@ class CallQueues {
     ++call.session->usage.slot_count;
     ++statistics_.slots_in_use;
   }
-  void release_slot(const Call& call, SlotUsage& usage, bool is_prompt) {
+  void release_slot(const Call& call, SlotUsage& usage, Duration excess_rtt) {
     CRPC_ASSERT(usage.slot_count > 0);
     --usage.slot_count;
     --statistics_.slots_in_use;
     if (call.session->queued_count + call.session->extra_slot_count == 0) return;
-    call.session->adapt_extra_slots(is_prompt);
+    call.session->adapt_extra_slots(excess_rtt);
     if (call.session->queued_count > 0) update_readiness(*call.session);
   }
   /// Puts `session` on its peer's ready list, or takes it off.

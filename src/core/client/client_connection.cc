@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/client/address_balancer.h"
 #include "core/client/parallel_connections.h"
 #include "crpc/builtin_methods.h"
 
@@ -404,6 +405,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
     link_->exchange.get_delays().record_silence();
     if (liveness_.is_server_down()) detect_down_server(now);
     if (state_ != State::kClosing) handle_silence(now);
+    if (liveness_.is_server_down() && !peer_.resolver) end_repeatable_calls(now);
   }
   const bool copies_frames = liveness_.record_probe();
   liveness_.schedule_probe(now);
@@ -446,6 +448,19 @@ void ClientConnection::handle_silence(TimePoint now) {
   }
   start_retirement();
   route_.search_own_server(now);
+}
+
+void ClientConnection::end_repeatable_calls(TimePoint now) {
+  const auto select_call = [&](const Call& call) -> std::optional<CallError> {
+    const ClientSession& session = *call.session;
+    if (!call.has_retry_handler || session.is_pinned || !call.get_retry_handler().can_repeat_call(call) ||
+        (route_.is_current() &&
+         !(session.is_balanced && session.balancer && session.balancer->has_answering_member(now))))
+      return std::nullopt;
+    return CallError{Status::kSessionReset,
+                     {"the server of an idempotent call is down, and another answers"}};
+  };
+  abandon_calls(select_call, now);
 }
 
 // The server forgets such calls only with the connection, which therefore ends once its other calls have.

@@ -190,6 +190,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// either. Call it before the failure is reported to the route search, whose probes must have had time for
   /// an answer.
   void detect_down_server(TimePoint now);
+  /// Ends the attempts that their retrying sessions may repeat, if another server answers.
+  void end_repeatable_calls(TimePoint now);
   void give_up_hung_calls(TimePoint now);
 
   std::uint64_t id_;

@@ -70,14 +70,16 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Sets `slot_limit` to `base_slot_count` plus the deferred calls and `extra_slot_count`, up to what the
   /// other members of `balancer` leave of get_max_slot_count.
   void update_slot_limit();
-  /// A call has freed its slot. `is_prompt` if it has a small response from a server that keeps up. While
-  /// calls are queued, each such call adds a slot, and any other removes one (journal/idiomatic-calls.md).
-  void adapt_extra_slots(bool is_prompt) {
+  /// A call has freed its slot. `excess_rtt` is the time of its small response in queues and handlers, or
+  /// else the maximum. The slots double or fall to the base in one round trip (journal/idiomatic-calls.md).
+  void adapt_extra_slots(Duration excess_rtt) {
+    // The server's other clients wait behind a batch of this session for about this long.
+    constexpr Duration kMaxExcessRtt = std::chrono::microseconds(400);
     std::uint32_t count = extra_slot_count;
-    if (!is_prompt || has_response_estimate) {
+    if (excess_rtt > kMaxExcessRtt || has_response_estimate) {
       count -= std::min(count, 1U);
     } else if (queued_count > 0) {
-      count = std::min(count + 1, max_slots - base_slot_count);
+      if (2 * excess_rtt < kMaxExcessRtt) count = std::min(count + 1, max_slots - base_slot_count);
     } else {
       count = std::min(count, 2 * usage.slot_count);  // The next burst may be of slow calls.
     }
