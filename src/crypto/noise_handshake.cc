@@ -16,8 +16,9 @@ using CipherContext = OpensslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free>;
 /// HKDF of the specification's section 4.3. An output may be `chaining_key`.
 void derive_noise_keys(const NoiseHandshake::Key& chaining_key, ByteView input_key_material,
                        std::initializer_list<NoiseHandshake::Key*> outputs) {
-  Hmac::Digest temporary_key = Hmac(chaining_key).compute_digest({input_key_material});
-  Hmac hmac(temporary_key);
+  Hmac hmac(chaining_key);
+  Hmac::Digest temporary_key = hmac.compute_digest({input_key_material});
+  hmac.set_key(temporary_key);
   OPENSSL_cleanse(temporary_key.data(), temporary_key.size());
   ByteView previous_output;
   std::uint8_t output_number = 0;

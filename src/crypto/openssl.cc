@@ -58,16 +58,21 @@ void derive_hkdf(ByteView key, ByteView info, std::span<std::byte> output) {
 }
 
 Hmac::Hmac(ByteView key) : key_(key.begin(), key.end()) {
-  const OpensslPointer<EVP_MAC, EVP_MAC_free> hmac(EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr));
-  check_openssl(hmac != nullptr, "HMAC lookup");
-  context_.reset(EVP_MAC_CTX_new(hmac.get()));
+  // Never freed, because endpoint threads may run while the process exits.
+  static EVP_MAC* const algorithm = EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr);
+  check_openssl(algorithm != nullptr, "HMAC lookup");
+  context_.reset(EVP_MAC_CTX_new(algorithm));
   const std::array parameters = {make_digest_parameter(), OSSL_PARAM_construct_end()};
-  check_openssl(context_ != nullptr &&
-                    EVP_MAC_init(context_.get(), as_unsigned(key.data()), key.size(), parameters.data()) == 1,
-                "HMAC-SHA256 key setup");
+  check_openssl(context_ != nullptr && EVP_MAC_CTX_set_params(context_.get(), parameters.data()) == 1,
+                "HMAC-SHA256 setup");
 }
 
 Hmac::~Hmac() { OPENSSL_cleanse(key_.data(), key_.size()); }
+
+void Hmac::set_key(ByteView key) {
+  OPENSSL_cleanse(key_.data(), key_.size());
+  key_.assign(key.begin(), key.end());
+}
 
 Hmac::Digest Hmac::compute_digest(std::initializer_list<ByteView> parts) {
   // With a null key, OpenSSL 3.0.0 to 3.0.2 report success without resetting the context.

@@ -37,7 +37,7 @@ Sha256Digest compute_sha256(std::initializer_list<ByteView> parts);
 /// Fills `output` with HKDF-SHA256 (RFC 5869) of `key` and `info`, with no salt.
 void derive_hkdf(ByteView key, ByteView info, std::span<std::byte> output);
 
-/// HMAC-SHA256 under one key, with a reused context.
+/// HMAC-SHA256 with a reused context.
 class Hmac {
  public:
   using Digest = std::array<std::byte, 32>;
@@ -46,6 +46,8 @@ class Hmac {
   Hmac(Hmac&&) noexcept = default;
   ~Hmac();
 
+  /// Costs far less than a new object, which looks up its digest.
+  void set_key(ByteView key);
   /// The message is the concatenation of `parts`.
   Digest compute_digest(std::initializer_list<ByteView> parts);
 
