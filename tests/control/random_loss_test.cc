@@ -2,6 +2,7 @@
 
 #include "control/control_fixture.h"
 #include "core/recovery/loss_recovery.h"
+#include "util/block_pool.h"
 
 namespace crpc::testing {
 namespace {
@@ -241,13 +242,18 @@ TEST_F(SaturatedServerUnderLoss, HealthyServerIsNotDeclaredDown) {
   EXPECT_EQ(count_unavailable_calls(get_test_seed()), 0);
 }
 
-// About a tenth of the seeds fail.
-TEST(KnownIssueSaturatedServer, HealthyServerIsDeclaredDownOnNoSeed) {
-  int unavailable_count = 0;
-  for (std::uint64_t seed = 5; seed < 45 && unavailable_count == 0; ++seed)
-    unavailable_count = count_unavailable_calls(seed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unavailable_count, 0), "unavailable_count");
+using SaturatedServerSeeds = ::testing::TestWithParam<int>;
+
+TEST_P(SaturatedServerSeeds, HealthyServerIsDeclaredDownOnNoSeed) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__) || CRPC_HAS_FEATURE(address_sanitizer) || \
+    CRPC_HAS_FEATURE(thread_sanitizer)
+  GTEST_SKIP()
+      << "a sanitizer needs minutes for these seeds, and HealthyServerIsNotDeclaredDown runs the same code";
+#endif
+  EXPECT_EQ(count_unavailable_calls(static_cast<std::uint64_t>(GetParam())), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SaturatedServerSeeds, ::testing::Range(5, 45));
 
 /// Returns the most request datagrams that one burst of 32 calls of 1,000 bytes has in flight at 1% loss.
 std::size_t measure_max_burst_datagrams(std::uint32_t credit_count) {

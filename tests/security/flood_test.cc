@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -258,13 +257,11 @@ TEST_F(MultiThreadedHandshakeStormTest, KeyExchangesCauseNoBacklogInTheSockets) 
   EXPECT_EQ(success_count, kConnectionCount);
 }
 
-using KnownIssueHandshakeStormTest = HandshakeStormTest;
-
-TEST_F(KnownIssueHandshakeStormTest, FirstBurstOfHellosDelaysNoConnectedClient) {
+TEST_F(HandshakeStormTest, FirstBurstOfHellosDelaysNoConnectedClient) {
   for (std::size_t index = 0; index < kConnectionCount; ++index) submit_storm_call(index, 3s);
   simulation.run_for(20ms);
   const CallResult result = run_call(kEcho, "a", {.timeout = 10ms});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "timeout");
+  EXPECT_THAT(result, HasResponse("a"));
 }
 
 TEST_F(HandshakeStormTest, ClientsThatAbandonTheirHandshakesAllConnect) {

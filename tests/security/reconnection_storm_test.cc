@@ -35,7 +35,8 @@ class ReconnectionStormTest : public SimulationTest {
     const TimePoint end_time = simulation.get_time() + duration;
     while (simulation.get_time() < end_time) {
       sessions[generator() % kConnectionCount].call(
-          kEcho, ByteView(), {.timeout = 1s, .wait_for_ready = true}, [](const CallResult&) {});
+          kEcho, ByteView(), {.timeout = 1s, .wait_for_ready = true},
+          [this](const CallResult& result) { failure_count += result.is_ok() ? 0 : 1; });
       simulation.run_for(200us);
       datagrams.clear();
     }
@@ -44,6 +45,7 @@ class ReconnectionStormTest : public SimulationTest {
   std::vector<Session> sessions;
   std::set<std::uint64_t> connection_ids;
   std::size_t hello_count = 0;
+  std::size_t failure_count = 0;
   std::minstd_rand generator;  // NOLINT(cert-msc32-c,cert-msc51-cpp): the load is reproducible.
 };
 
@@ -54,11 +56,28 @@ TEST_F(ReconnectionStormTest, HelloRateFallsBelowTheServersCapacity) {
   EXPECT_LT(hello_count, 1s / 80us);
 }
 
-using KnownIssueReconnectionStormTest = ReconnectionStormTest;
-
-TEST_F(KnownIssueReconnectionStormTest, KeyExchangesGetHalfOfTheServersTime) {
+TEST_F(ReconnectionStormTest, KeyExchangesGetHalfOfTheServersTime) {
   run_load(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(connection_ids.size(), 1000U), "connection_ids");
+  EXPECT_GE(connection_ids.size(), 1000U);
+}
+
+using KnownIssueSparseConnectionsTest = ReconnectionStormTest;
+
+// Each call and its acknowledgement take one datagram, so the calls use 80% of the server's time.
+TEST_F(KnownIssueSparseConnectionsTest, NearlySaturatedServerRecoversFromAPause) {
+  drop_filter = {};
+  for (Session& connection : sessions) {
+    connection.call(kEcho, ByteView(), {.timeout = 1s}, [](const CallResult&) {});
+    simulation.run_for(400us);
+    datagrams.clear();
+  }
+  run_load(1s);
+  ASSERT_EQ(failure_count, 0U);
+  server->consume_cpu_time(100ms, 0);
+  run_load(6s);
+  failure_count = 0;
+  run_load(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0U), "failure_count");
 }
 
 }  // namespace

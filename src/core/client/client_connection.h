@@ -68,6 +68,10 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   // Each of these takes a datagram whose tag is valid, except handle_data, which verifies it.
   /// The server has passed Handshake::verify_answer and the peer's ServerVerifier.
   void handle_welcome(const ReceivedWelcome& received);
+  /// As handle_welcome, for the answer to a repeated HELLO.
+  void handle_repeated_welcome() {
+    if (link_) liveness_.record_repeated_welcome();
+  }
   void handle_notice(const Notice& notice, Duration retry_delay, const Address& source, TimePoint now);
   void handle_reset(const Reset& reset, const Address& source, TimePoint now);
   void handle_data(const DataHeader& header, ByteView datagram, const Address& source, TimePoint arrival_time,

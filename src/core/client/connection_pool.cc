@@ -263,7 +263,9 @@ void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, Ti
   ClientConnection* connection =
       welcome != nullptr ? find_connection(welcome->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
-  if (!connection->is_awaiting_answer() || !connection->get_handshake().verify_answer(*welcome, source)) {
+  if (const bool is_answer = connection->get_handshake().verify_answer(*welcome, source);
+      !is_answer || !connection->is_awaiting_answer()) {
+    if (is_answer) connection->handle_repeated_welcome();
     ++context_.statistics.datagrams_stale;
     return;
   }

@@ -142,7 +142,9 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice, Duration
       if (notice.header.key_id != get_key_id()) restart_key_exchange(notice.header.key_id);
       return std::nullopt;
     case NoticeReason::kRetry:
-      // The HELLOs that were sent before the first token arrived draw further ones.
+      // The HELLOs that were sent before the first token arrived draw further ones. They show a queue in the
+      // server, which the next HELLO has to pass too.
+      if (retry_token_ || unanswered_count_ > 1) busy_lifetime_ = kRefusalLifetime;
       if (!std::exchange(retry_token_, notice.value)) schedule_retry();
       return std::nullopt;
     case NoticeReason::kBusy:

@@ -17,15 +17,13 @@ constexpr std::size_t kMaxQueuedHellos = 64;
 constexpr std::size_t kMaxQueuedHellosWithRetries = 256;
 /// How late a client may return.
 constexpr Duration kRetryTimeTolerance = std::chrono::milliseconds(250);
-/// Behind a longer backlog, the datagrams that arrived during the previous key exchanges go first. Exchanges
-/// would otherwise keep their share however long it grows.
-constexpr Duration kMaxExchangeBacklog = std::chrono::milliseconds(50);
 /// A longer measurement includes a pause of the thread.
 constexpr Duration kMaxExchangeDuration = std::chrono::milliseconds(1);
-/// At this interval, 100,000 waiting clients take about a fifth of a server thread.
-constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(2500);
-static_assert(kMaxRetryDelay * 3 / 2 < kRetryTokenLifetime);
-constexpr Duration kMaxExchangeGap = std::chrono::milliseconds(10);
+/// However long the backlog of its sockets, key exchanges get the inverse of this of a thread's time.
+constexpr int kMinShareDivisor = 16;
+/// At two thirds of this interval, 100,000 waiting clients take about a fifth of a server thread.
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(3750);
+static_assert(kMaxRetryDelay < kRetryTokenLifetime);
 constexpr std::size_t kMaxAttemptExpiriesPerPoll = 32;
 
 bool is_connection_request(const Hello& hello) {
@@ -155,8 +153,10 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
   const bool is_known = attempt != attempts_.end();
   const ServerConnection* const connection =
       is_known ? connections_.find_connection(attempt->second.connection_id) : nullptr;
-  if (is_known && (attempt->second.connection_id == 0 || (connection != nullptr && connection->is_confirmed)))
-    return;
+  // Without an answer, the client would keep repeating a HELLO that waits in the queue.
+  if (is_known && attempt->second.connection_id == 0)
+    return send_retry_delay(received, estimate_delay(2 * queue_.size()), now);
+  if (connection != nullptr && connection->is_confirmed) return;
   if (!check_capacity(received, now)) return;
   if (connection != nullptr) {
     // Only the WELCOME shows that the client receives at the address of the connection.
@@ -176,9 +176,15 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
   attempts_[id] = {};
 }
 
+// On a busy server the clients return too early, which costs a fraction of an exchange each. An estimate from
+// a burst or a backlog would instead leave the server idle afterwards.
+Duration HandshakeResponder::estimate_delay(std::size_t exchange_count) const {
+  return exchange_duration_ * static_cast<Duration::rep>(exchange_count) * count_sharing_sockets() * 5 / 4;
+}
+
 void HandshakeResponder::postpone_hello(const ReceivedHello& received, TimePoint now) {
   expire_retry_times(now);
-  Duration delay = std::max(last_retry_time_ - now, Duration::zero()) + exchange_interval_;
+  Duration delay = std::max(last_retry_time_ - now, estimate_delay(queue_.size() / 2)) + estimate_delay(1);
   const AttemptId id = get_attempt_id(received.hello);
   if (const auto retry = retry_times_.find(id); retry != retry_times_.end()) {
     delay = retry->second - now;
@@ -188,8 +194,12 @@ void HandshakeResponder::postpone_hello(const ReceivedHello& received, TimePoint
     retry_order_.emplace_back(id, last_retry_time_);
   } else {
     // The others must not all return at the end of the schedule.
-    delay = kMaxRetryDelay / 2 + kMaxRetryDelay * draw_random<std::uint16_t>(context_.entropy) / 65536;
+    delay = kMaxRetryDelay * (32768 + draw_random<std::uint16_t>(context_.entropy)) / (3 * 32768);
   }
+  send_retry_delay(received, delay, now);
+}
+
+void HandshakeResponder::send_retry_delay(const ReceivedHello& received, Duration delay, TimePoint now) {
   send_notice(received, NoticeReason::kBusy, make_retry_token(received.source, now), false,
               static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::microseconds>(delay).count()));
 }
@@ -203,14 +213,13 @@ void HandshakeResponder::expire_retry_times(TimePoint now) {
   }
 }
 
-// Under load, the sockets of a thread together spend a third of its time on key exchanges.
+// The datagrams that arrived during an exchange go before the next one. Otherwise the socket's backlog would
+// grow until the clients repeat everything in it, their HELLOs too.
 void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
   TimePoint now = context_.clock->get_time();
-  const int socket_count = group_ != nullptr ? static_cast<int>(group_->count_home_sockets()) : 1;
-  const Duration budget = (now - std::max(wait_start_time_, exchange_end_time_)) / (3 * socket_count - 1);
-  if (receive_horizon < exchange_end_time_ &&
-      (budget < exchange_duration_ || receive_horizon < now - kMaxExchangeBacklog))
-    return;
+  const Duration budget = (now - std::max(wait_start_time_, exchange_end_time_)) /
+                          (kMinShareDivisor * count_sharing_sockets() - 1);
+  if (receive_horizon < exchange_end_time_ && budget < exchange_duration_) return;
   const TimePoint end_time = now + budget;
   do {
     const ReceivedHello received = queue_.front();
@@ -222,14 +231,11 @@ void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
       attempts_.emplace(id, *attempt);
       expire_attempts(now);
     }
-    const TimePoint previous_time = std::max(wait_start_time_, exchange_end_time_);
+    context_.writer.flush_batches();
     exchange_end_time_ = context_.clock->get_time();
-    // The exchanges come in runs, so the mean spans several. A longer gap is a backlog or a pause, which
-    // ends.
-    exchange_interval_ +=
-        (std::min(exchange_end_time_ - previous_time, kMaxExchangeGap) - exchange_interval_) / 128;
+    const Duration duration = exchange_end_time_ - std::exchange(now, exchange_end_time_);
     exchange_duration_ =
-        std::min(exchange_end_time_ - std::exchange(now, exchange_end_time_), kMaxExchangeDuration);
+        std::min({duration, std::exchange(previous_duration_, duration), kMaxExchangeDuration});
   } while (!queue_.empty() && now + exchange_duration_ <= end_time);
 }
 

@@ -77,6 +77,12 @@ class HandshakeResponder {
   /// Tells the client of `received` to return after all that were told so before. A retransmitted HELLO keeps
   /// its retry time.
   void postpone_hello(const ReceivedHello& received, TimePoint now);
+  /// Returns the time for `exchange_count` key exchanges and their datagrams, on a server without other work.
+  Duration estimate_delay(std::size_t exchange_count) const;
+  int count_sharing_sockets() const {
+    return group_ != nullptr ? static_cast<int>(group_->count_home_sockets()) : 1;
+  }
+  void send_retry_delay(const ReceivedHello& received, Duration delay, TimePoint now);
 
   CoreContext& context_;
   ConnectionTable& connections_;
@@ -87,9 +93,9 @@ class HandshakeResponder {
   TimePoint wait_start_time_;
   /// Of the latest key exchange.
   TimePoint exchange_end_time_;
-  Duration exchange_duration_{};
-  /// The mean time from one key exchange to the next, while HELLOs wait.
-  Duration exchange_interval_ = std::chrono::microseconds(200);
+  Duration previous_duration_ = std::chrono::microseconds(100);
+  /// The shorter of the latest two, because one may include a preemption.
+  Duration exchange_duration_ = previous_duration_;
   /// When the latest postponed HELLO is to return.
   TimePoint last_retry_time_;
   /// Of the postponed attempts. `retry_order_` has the same entries, earliest first, and those of attempts

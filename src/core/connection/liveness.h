@@ -45,6 +45,13 @@ class Liveness {
     answered_silence_ = recovery_->get_silence_duration();
     backoff_.set_silent(is_silent());
   }
+  /// The server has answered a repeated HELLO. The first packets wait behind those of all its clients, which
+  /// have taken the time since the first WELCOME.
+  void record_repeated_welcome() {
+    if (has_ack()) return;
+    answered_silence_ = recovery_->get_silence_duration();
+    record_handshake_delay(answered_silence_);
+  }
   /// Precedes record_datagram if its ack names a later packet. That spent `ack_delay` in the server.
   void record_new_ack(std::optional<Duration> ack_delay) {
     stuck_probe_count_ = 0;
@@ -114,9 +121,12 @@ class Liveness {
   bool is_thread_stuck() const { return stuck_probe_count_ == RouteSearch::kAttemptCount; }
 
  private:
-  /// The probes before the first ack know nothing of the server's queue, and so prove less.
+  /// The probes before the first ack prove less: they know the server's queue only as the handshake found it.
   Duration get_failure_timeout() const {
-    return context_.options.tuning.failure_timeout * (has_ack() ? 1 : 2);
+    const Duration timeout = context_.options.tuning.failure_timeout;
+    return has_ack()
+               ? timeout
+               : 2 * (timeout + (has_handshake_delay_ ? backoff_.get_round_duration() : Duration::zero()));
   }
   bool is_silent_for(Duration duration) const {
     return is_silent() && recovery_->get_silence_duration() >= duration;
