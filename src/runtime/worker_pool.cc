@@ -167,25 +167,50 @@ void WorkerPool::collect_call(ServerCall& call, WorkerHandler* handlers) {
                                                   TimePoint{}, [this, &calls] { enqueue_calls(calls); });
   const std::uint64_t connection_id = HeldCalls::get_socket(call).get_call_id().connection_id;
   calls.push_back({std::move(call), handlers, connection_id});
-  calls.back().memory = ReplyMailbox::get_current()->get_latest_memory();
+  calls.back().memory = &ReplyMailbox::get_current()->get_latest_memory();
   if (!is_scheduled || calls.size() >= kMaxBatchCalls) enqueue_calls(calls);
 }
 
-std::shared_ptr<WorkerPool::Batch> WorkerPool::make_batch(std::span<QueuedCall> calls, TimePoint now) {
-  auto batch = std::make_shared<Batch>();
-  batch->connection_id = calls.front().connection_id;
-  batch->enqueue_time = now;
-  TimePoint max_expiry_time = TimePoint::min();
-  const auto end = std::ranges::find_if_not(calls, [&](QueuedCall& queued) {
-    const Duration max_wait = compute_max_wait(queued.call.get_deadline() - now);
-    queued.expiry_time = now + max_wait;
-    max_expiry_time = std::max(max_expiry_time, queued.expiry_time);
-    return queued.connection_id == batch->connection_id &&
-           max_expiry_time - queued.expiry_time <=
-               std::max(max_wait, Duration::zero()) / kExpiryToleranceDivisor;
-  });
-  batch->calls.assign(std::make_move_iterator(calls.begin()), std::make_move_iterator(end));
-  return batch;
+void WorkerPool::make_batches(std::span<QueuedCall> calls, TimePoint enqueue_time, bool mixes_connections,
+                              std::vector<std::shared_ptr<Batch>>& batches) {
+  while (!calls.empty()) {
+    Batch& batch = *batches.emplace_back(std::make_shared<Batch>());
+    batch.connection_id = calls.front().connection_id;
+    batch.enqueue_time = enqueue_time;
+    TimePoint max_expiry_time = TimePoint::min();
+    const auto end = std::ranges::find_if_not(calls, [&](QueuedCall& queued) {
+      const Duration max_wait = compute_max_wait(queued.call.get_deadline() - enqueue_time);
+      queued.expiry_time = enqueue_time + max_wait;
+      max_expiry_time = std::max(max_expiry_time, queued.expiry_time);
+      if (max_expiry_time - queued.expiry_time >
+          std::max(max_wait, Duration::zero()) / kExpiryToleranceDivisor)
+        return false;
+      if (mixes_connections && queued.connection_id != batch.connection_id)
+        batch.connection_id = kMixedConnectionId;
+      return mixes_connections || queued.connection_id == batch.connection_id;
+    });
+    batch.calls.assign(std::make_move_iterator(calls.begin()), std::make_move_iterator(end));
+    calls = calls.subspan(batch.calls.size());
+  }
+}
+
+TimePoint WorkerPool::get_visit_time(const Batch& batch, std::size_t index) {
+  return std::min(batch.calls[index].expiry_time, batch.connection_id == kMixedConnectionId
+                                                      ? batch.enqueue_time + kMinQueueDelay
+                                                      : TimePoint::max());
+}
+
+void WorkerPool::split_mixed_batches(TimePoint now) {
+  std::vector<std::shared_ptr<Batch>> batches;
+  for (Batch& batch : queue_.get_batches()) {
+    if (batch.connection_id != kMixedConnectionId || now < batch.enqueue_time + kMinQueueDelay) continue;
+    const std::size_t call_count = batch.calls.size();
+    const std::size_t index = batch.next_index.exchange(call_count, std::memory_order_relaxed);
+    make_batches(std::span(batch.calls).subspan(std::min(index, call_count)), batch.enqueue_time, false,
+                 batches);
+  }
+  for (const std::shared_ptr<Batch>& batch : batches) queue_.push_batch(batch->connection_id, batch);
+  if (!batches.empty()) has_backlog_.store(true, std::memory_order_relaxed);
 }
 
 // The workers' counts are read only near the limit, so that their cache lines stay with them.
@@ -202,8 +227,7 @@ void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
   if (calls.empty()) return;
   const TimePoint now = read_time(calls.front().call);
   auto& batches = get_thread_object<std::vector<std::shared_ptr<Batch>>>();
-  for (std::span<QueuedCall> rest = calls; !rest.empty(); rest = rest.subspan(batches.back()->calls.size()))
-    batches.push_back(make_batch(rest, now));
+  make_batches(calls, now, !has_backlog_.load(std::memory_order_relaxed), batches);
   calls.clear();
 
   std::vector<ServerCall> refused_calls;
@@ -215,7 +239,7 @@ void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
       refused_calls.push_back(std::move(batch->calls.back().call));
     if (batch->calls.empty()) continue;
     enqueued_count_ += batch->calls.size();
-    schedule_expiry(batch->calls.front().expiry_time);
+    schedule_expiry(get_visit_time(*batch, 0));
     queue_.push_batch(batch->connection_id, batch);
   }
   unlock_and_wake(lock);
@@ -249,6 +273,7 @@ void WorkerPool::refuse_expired_calls(TimePoint scheduled_time) {
   {
     const std::lock_guard lock(mutex_);
     if (scheduled_time != expiry_time_) return;
+    split_mixed_batches(now);
     TimePoint min_time = now + kMinQueueDelay;
     TimePoint next_time = TimePoint::max();
     for (Batch& batch : queue_.get_batches()) {
@@ -258,7 +283,7 @@ void WorkerPool::refuse_expired_calls(TimePoint scheduled_time) {
         if (batch.next_index.compare_exchange_weak(index, index + 1, std::memory_order_relaxed))
           calls.push_back(std::move(batch.calls[index++].call));
       }
-      if (index < batch.calls.size()) next_time = std::min(next_time, batch.calls[index].expiry_time);
+      if (index < batch.calls.size()) next_time = std::min(next_time, get_visit_time(batch, index));
     }
     enqueued_count_ -= calls.size();
     queue_.remove_exhausted_batches();
@@ -274,6 +299,8 @@ bool WorkerPool::trim_queue() {
   if (const bool has_several = queue_.count_callers() > 1;
       has_several != has_several_callers_.load(std::memory_order_relaxed))
     has_several_callers_.store(has_several, std::memory_order_relaxed);
+  if (queue_.empty() && has_backlog_.load(std::memory_order_relaxed))
+    has_backlog_.store(false, std::memory_order_relaxed);
   const bool has_work = !queue_.empty() || !continuations_.empty();
   has_queued_calls_.store(has_work, std::memory_order_relaxed);
   return has_work;
@@ -379,11 +406,11 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
     call.refuse(kLateCallMessage, Status::kTimeout);
   } else if (call.is_cancelled()) {
     call.refuse("the call was cancelled while it waited for a worker thread", Status::kCancelled);
-  } else if (!queued.memory.has_room_for_response()) {
+  } else if (!queued.memory->has_room_for_response()) {
     call.refuse(
         fmt::format(
             "the server has no memory for a large response of method {}: max_server_memory_bytes is {}",
-            queued.memory.request.method, queued.memory.account->get_limit_bytes()),
+            queued.memory->request.method, queued.memory->account->get_limit_bytes()),
         Status::kServerOverloaded);
   } else {
     worker.refused_connection_id.reset();

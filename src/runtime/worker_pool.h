@@ -87,11 +87,11 @@ class WorkerPool {
     std::uint64_t connection_id = 0;
     /// From this time on, the call cannot finish.
     TimePoint expiry_time{};
-    CallMemory memory{};
+    const CallMemory* memory = nullptr;
   };
 
-  /// Consecutive calls of one connection, in about the order of their expiry. Workers claim them one by one,
-  /// without the mutex.
+  /// Consecutive calls, in about the order of their expiry. Workers claim them one by one, without the mutex.
+  /// While they keep up, a batch may mix connections, and then has kMixedConnectionId.
   struct Batch : ListHook<Batch> {
     bool is_exhausted() const { return next_index.load(std::memory_order_relaxed) >= calls.size(); }
 
@@ -104,13 +104,20 @@ class WorkerPool {
     std::atomic<std::size_t> next_index{0};
   };
 
+  static constexpr std::uint64_t kMixedConnectionId = 0;
+
   /// Adds `call` to those of the calling endpoint, which are queued together when they are many or the poll
   /// ends.
   void collect_call(ServerCall& call, WorkerHandler* handlers);
   /// Empties `calls`. Refuses those that exceed the queue's limit, or all after stop.
   void enqueue_calls(std::vector<QueuedCall>& calls);
-  /// Moves the first of `calls`, and those that may share its batch, to a new batch.
-  static std::shared_ptr<Batch> make_batch(std::span<QueuedCall> calls, TimePoint now);
+  /// Moves `calls` to new batches, which it appends to `batches`.
+  static void make_batches(std::span<QueuedCall> calls, TimePoint enqueue_time, bool mixes_connections,
+                           std::vector<std::shared_ptr<Batch>>& batches);
+  /// Returns when refuse_expired_calls must visit `batch`, whose first unclaimed call has `index`.
+  static TimePoint get_visit_time(const Batch& batch, std::size_t index);
+  /// Gives each connection of the mixed batches that have waited its own turns. Requires the mutex.
+  void split_mixed_batches(TimePoint now);
   /// Returns how many of `call_count` new calls fit the queue. Requires the mutex.
   std::size_t count_fitting_calls(std::size_t call_count);
   /// Returns null once every call of `batch` is taken.
@@ -157,6 +164,8 @@ class WorkerPool {
   /// Every worker reads these two before each call.
   alignas(64) std::atomic<bool> has_continuations_{false};
   std::atomic<bool> has_several_callers_{false};
+  /// The queue has not been empty since a mixed batch was split.
+  std::atomic<bool> has_backlog_{false};
 };
 
 }  // namespace crpc::detail

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "util/heap_reserve.h"
+#include "util/prefetch.h"
 
 namespace crpc::detail {
 
@@ -63,6 +64,12 @@ class BlockPool {
     void* const block = blocks.back();
     blocks.pop_back();
     return block;
+  }
+
+  /// Starts to load `byte_count` bytes of the block that the next request for `size` bytes gets.
+  void prefetch_next_block(std::size_t size, std::size_t byte_count) const {
+    const std::vector<void*>& blocks = free_lists_[get_size_class(size).index];
+    if (!blocks.empty()) prefetch_for_write(blocks.back(), byte_count);
   }
 
   /// `size` is the size that `block` was allocated with.

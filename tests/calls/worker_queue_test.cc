@@ -44,6 +44,26 @@ TEST_F(WorkerQueueTest, BacklogOfOneConnectionDelaysAnotherByOneCall) {
   for (const TrackedCall& call : calls) ASSERT_THAT(wait_for_completion(call), HasResponse(""));
 }
 
+// The calls of one poll share a batch until it has waited.
+TEST_F(WorkerQueueTest, ConnectionWhoseCallArrivesWithABacklogGetsItsOwnTurn) {
+  testing::Node& node = add_client();
+  const std::array sessions{node.open_session(*server, {.slot_count = 64}),
+                            node.open_session(*server, {.connection_index = 1})};
+  for (const Session& new_session : sessions) {
+    session = new_session;
+    ASSERT_THAT(run_call(kCustom, "", {.timeout = 30s}), HasResponse(""));
+  }
+  server->consume_cpu_time(5ms, 0);
+  session = sessions[0];
+  for (int count = 0; count < 20; ++count) submit_call(kCustom, std::string(30, 'a'), {.timeout = 30s});
+  simulation.run_for(100us);
+  session = sessions[1];
+  const TimePoint start_time = simulation.get_time();
+  ASSERT_THAT(run_call(kCustom, "a", {.timeout = 30s}), HasResponse(""));
+  EXPECT_LT(simulation.get_time() - start_time, 70ms);
+  for (const TrackedCall& call : calls) ASSERT_THAT(wait_for_completion(call), HasResponse(""));
+}
+
 TEST_F(WorkerQueueTest, CallThatCannotFinishIsRefusedWhileAllWorkersAreBlocked) {
   use_new_client();
   for (int count = 0; count < 2; ++count) submit_call(kCustom, std::string(1000, 'a'), {.timeout = 30s});

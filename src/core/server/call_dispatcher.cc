@@ -395,7 +395,12 @@ void CallDispatcher::handle_frame(const PathResponseFrame& frame) {
 
 void CallDispatcher::send_deferred_replies(TimePoint now) {
   mailbox_->take_calls(answered_calls_);
-  for (DeferredCall* call : answered_calls_) {
+  for (std::size_t index = 0; index < answered_calls_.size(); ++index) {
+    DeferredCall* const call = answered_calls_[index];
+    if (index + 2 < answered_calls_.size()) {
+      prefetch_object(*answered_calls_[index + 2]);
+      prefetch_for_write(answered_calls_[index + 1]->entry, sizeof(SideEntry));
+    }
     memory_.refund_bytes(call->get_overhead_bytes());
     memory_.refund_message(call->memory.request);
     const Reply* reply = call->get_reply();

@@ -34,28 +34,35 @@ void ReplyMailbox::push_call(DeferredCall& call) {
   if (head == nullptr) wake_endpoint_();
 }
 
+// The lists have the latest answer first. Sorting their runs of consecutive calls reads no call again.
 void ReplyMailbox::take_calls(std::vector<DeferredCall*>& calls) {
-  for (DeferredCall* call = std::exchange(local_head_, nullptr); call != nullptr; call = call->next_)
-    calls.push_back(call);
+  const auto add_call = [this](DeferredCall* call) {
+    if (runs_.empty() || runs_.back().key != std::pair(call->connection_id, call->sequence + 1))
+      runs_.push_back({{}, unsorted_calls_.size()});
+    unsorted_calls_.push_back(call);
+    runs_.back().key = {call->connection_id, call->sequence};
+    runs_.back().end_index = unsorted_calls_.size();
+    if (spare_references_.size() < kMaxSpareReferences)
+      spare_references_.push_back(std::move(call->mailbox_));
+  };
+  for (DeferredCall* call = std::exchange(local_head_, nullptr); call != nullptr; call = call->next_) {
+    prefetch_for_read(call->earlier_link_, 1);
+    add_call(call);
+  }
   for (auto* call = static_cast<DeferredCall*>(shared_head_.exchange(nullptr)); call != nullptr;
        call = call->next_) {
     // Another thread has read or written these lines, and the endpoint will reuse them.
     prefetch_for_write(call, sizeof(DeferredCall) + 2 * kCacheLineBytes);
     prefetch_for_write(call->earlier_link_, 1);
-    calls.push_back(call);
+    add_call(call);
   }
-  std::reverse(calls.begin(), calls.end());
-  const auto get_key = [](const DeferredCall* call) {
-    return std::pair(call->connection_id, call->sequence);
-  };
-  const auto precedes = [&](const DeferredCall* left, const DeferredCall* right) {
-    return get_key(left) < get_key(right);
-  };
-  if (!std::is_sorted(calls.begin(), calls.end(), precedes)) std::sort(calls.begin(), calls.end(), precedes);
-  for (DeferredCall* call : calls) {
-    if (spare_references_.size() == kMaxSpareReferences) break;
-    spare_references_.push_back(std::move(call->mailbox_));
+  std::ranges::sort(runs_, {}, &Run::key);
+  for (const Run& run : runs_) {
+    for (std::size_t index = run.end_index; index > run.begin_index;)
+      calls.push_back(unsorted_calls_[--index]);
   }
+  runs_.clear();
+  unsorted_calls_.clear();
 }
 
 void ReplyMailbox::close_mailbox() {
@@ -70,6 +77,7 @@ DeferredCall& ReplyMailbox::create_call(BlockPool& pool, const CallContext& sour
   const std::size_t trailing_bytes = std::max(DeferredCall::kMinTrailingBytes,
                                               source.request_storage != nullptr ? 0 : source.request.size());
   auto* call = new (pool.allocate_block(sizeof(DeferredCall) + trailing_bytes)) DeferredCall;
+  pool.prefetch_next_block(sizeof(DeferredCall) + trailing_bytes, sizeof(DeferredCall) + kCacheLineBytes);
   call->trailing_bytes_ = trailing_bytes;
   call->earlier_link_ = std::exchange(recent_links_[link_count_++ % recent_links_.size()], &call->next_);
   if (spare_references_.empty()) {

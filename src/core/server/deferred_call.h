@@ -58,11 +58,19 @@ class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
   TimePoint get_time() const { return clock_->get_time(); }
   MemoryAccount& get_account() const { return *account_; }
 
-  /// Of the call that a handler deferred last.
-  const CallMemory& get_latest_memory() const { return latest_memory_; }
-  void set_latest_memory(const CallMemory& memory) { latest_memory_ = memory; }
+  /// Of the call that a handler deferred last. Valid until that call is answered.
+  const CallMemory& get_latest_memory() const { return *latest_memory_; }
+  void set_latest_memory(const CallMemory& memory) { latest_memory_ = &memory; }
 
  private:
+  /// Consecutive calls of one connection in `unsorted_calls_`.
+  struct Run {
+    /// The connection id and the lowest sequence.
+    std::pair<std::uint64_t, std::uint64_t> key;
+    std::size_t begin_index = 0;
+    std::size_t end_index = 0;
+  };
+
   static inline constinit thread_local ReplyMailbox* polled_mailbox = nullptr;
 
   alignas(64) std::shared_ptr<const Clock> clock_;
@@ -77,7 +85,10 @@ class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
   /// ahead.
   std::array<const void*, 4> recent_links_{};
   std::size_t link_count_ = 0;
-  CallMemory latest_memory_;
+  const CallMemory* latest_memory_ = nullptr;
+  /// Storage for take_calls.
+  std::vector<DeferredCall*> unsorted_calls_;
+  std::vector<Run> runs_;
 };
 
 /// A call that was moved out of its handler. The application owns it until it answers; then the endpoint
@@ -112,7 +123,6 @@ class DeferredCall final : public CallContext {
     return {memory.request.client_id, method, is_unreserved ? size - memory.reserved_bytes : 0, true};
   }
 
-  CallMemory memory;
   // Used by the endpoint's thread only.
   std::uint64_t connection_id = 0;
   std::uint64_t sequence = 0;
@@ -126,7 +136,8 @@ class DeferredCall final : public CallContext {
   TimePoint run_time;
   /// Set if the handler threw after it moved the call.
   std::string exception_message;
-  /// Written by the thread that owns the call.
+  // The thread that owns the call uses these too.
+  CallMemory memory;
   StageTimes stage_times;
 
  private:

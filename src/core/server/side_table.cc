@@ -54,8 +54,10 @@ void SideTable::free_memory(ServerMemory& memory) {
 
 void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory, const MemoryCharge& charge) {
   // In this order, a worker never sees the memory as free in between.
-  memory.charge_message(charge);
-  memory.refund_message(std::exchange(entry.charge, charge));
+  if (charge.byte_count + entry.charge.byte_count > 0) [[unlikely]] {
+    memory.charge_message(charge);
+    memory.refund_message(std::exchange(entry.charge, charge));
+  }
   if (AnswerEntry* answer = std::exchange(entry.answer, nullptr))
     memory.free_block(answer, answer->get_entry_bytes());
   entry.request.reset();
