@@ -17,10 +17,16 @@ constexpr std::size_t kMaxQueuedHellos = 64;
 constexpr std::size_t kMaxQueuedHellosWithRetries = 256;
 /// How late a client may return.
 constexpr Duration kRetryTimeTolerance = std::chrono::milliseconds(250);
+/// Postponing an exchange would send an answer too, so this part of its time does not count.
+constexpr Duration kAnswerDuration = std::chrono::microseconds(5);
 /// A longer measurement includes a pause of the thread.
 constexpr Duration kMaxExchangeDuration = std::chrono::milliseconds(1);
-/// However long the backlog of its sockets, key exchanges get the inverse of this of a thread's time.
-constexpr int kMinShareDivisor = 16;
+/// Key exchanges get at least the inverse of these of a busy thread's time: without a backlog, and behind
+/// one.
+constexpr int kShareDivisor = 3;
+constexpr int kBacklogShareDivisor = 16;
+/// Half of the time after which a client repeats its HELLO.
+constexpr Duration kMaxExchangeBacklog = std::chrono::milliseconds(1);
 /// At two thirds of this interval, 100,000 waiting clients take about a fifth of a server thread.
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(3750);
 static_assert(kMaxRetryDelay < kRetryTokenLifetime);
@@ -179,7 +185,8 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
 // On a busy server the clients return too early, which costs a fraction of an exchange each. An estimate from
 // a burst or a backlog would instead leave the server idle afterwards.
 Duration HandshakeResponder::estimate_delay(std::size_t exchange_count) const {
-  return exchange_duration_ * static_cast<Duration::rep>(exchange_count) * count_sharing_sockets() * 5 / 4;
+  return (exchange_duration_ + kAnswerDuration) * static_cast<Duration::rep>(exchange_count) *
+         count_sharing_sockets() * 5 / 4;
 }
 
 void HandshakeResponder::postpone_hello(const ReceivedHello& received, TimePoint now) {
@@ -213,14 +220,15 @@ void HandshakeResponder::expire_retry_times(TimePoint now) {
   }
 }
 
-// The datagrams that arrived during an exchange go before the next one. Otherwise the socket's backlog would
-// grow until the clients repeat everything in it, their HELLOs too.
+// Beyond its share, an exchange waits for the datagrams that arrived during the previous one. Otherwise the
+// socket's backlog would grow until the clients repeat everything in it, their HELLOs too.
 void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
   TimePoint now = context_.clock->get_time();
-  const Duration budget = (now - std::max(wait_start_time_, exchange_end_time_)) /
-                          (kMinShareDivisor * count_sharing_sockets() - 1);
+  const int share_divisor =
+      now - receive_horizon < kMaxExchangeBacklog ? kShareDivisor : kBacklogShareDivisor;
+  Duration budget =
+      (now - std::max(wait_start_time_, exchange_end_time_)) / (share_divisor * count_sharing_sockets() - 1);
   if (receive_horizon < exchange_end_time_ && budget < exchange_duration_) return;
-  const TimePoint end_time = now + budget;
   do {
     const ReceivedHello received = queue_.front();
     queue_.pop_front();
@@ -233,10 +241,12 @@ void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
     }
     context_.writer.flush_batches();
     exchange_end_time_ = context_.clock->get_time();
-    const Duration duration = exchange_end_time_ - std::exchange(now, exchange_end_time_);
-    exchange_duration_ =
-        std::min({duration, std::exchange(previous_duration_, duration), kMaxExchangeDuration});
-  } while (!queue_.empty() && now + exchange_duration_ <= end_time);
+    const Duration duration =
+        std::clamp(exchange_end_time_ - std::exchange(now, exchange_end_time_) - kAnswerDuration,
+                   Duration::zero(), kMaxExchangeDuration);
+    exchange_duration_ = std::min(duration, std::exchange(previous_duration_, duration));
+    budget -= duration;
+  } while (!queue_.empty() && budget >= exchange_duration_);
 }
 
 void HandshakeResponder::expire_attempts(TimePoint receive_horizon) {
