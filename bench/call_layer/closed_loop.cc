@@ -14,7 +14,7 @@
 namespace call_bench {
 namespace {
 
-enum class Style { kRaw, kIdiomatic };
+enum class Style { kRaw, kIdiomatic, kAttachment };
 
 struct Settings {
   std::vector<int> cpus = ledger::list_allowed_cpus();
@@ -76,7 +76,7 @@ std::optional<std::string_view> read_message(crpc::ByteView message, Header& hea
   return crpc::as_text(message.subspan(sizeof(header)));
 }
 
-/// What both sides know. Each style writes every message afresh from these attachments.
+/// What both sides know. Each style but kAttachment writes every message afresh from these attachments.
 struct Workload {
   explicit Workload(const Settings& settings)
       : request_attachment(make_attachment(settings.request_bytes)),
@@ -122,8 +122,20 @@ struct Workload {
     co_return receipt;
   }
 
+  crpc::Task<crpc::WithAttachment<SharedReceipt>> debit_with_attachment(
+      crpc::WithAttachment<SharedDebit> request) const {
+    const SharedDebit& debit = request.message;
+    crpc::WithAttachment response(SharedReceipt(), response_buffer);
+    response.message.set_sequence(debit.sequence());
+    response.message.set_balance(
+        run_debit(debit.account(), debit.cents(), crpc::as_text(request.attachment.get_view())));
+    co_return response;
+  }
+
   const std::string request_attachment;
   const std::string response_attachment;
+  const crpc::Buffer request_buffer = crpc::Buffer::copy_from(crpc::as_bytes(request_attachment));
+  const crpc::Buffer response_buffer = crpc::Buffer::copy_from(crpc::as_bytes(response_attachment));
   const crpc::Duration handler_time;
 };
 
@@ -139,7 +151,12 @@ class ClosedLoop {
   void start_callers() {
     for (std::size_t index = 0; index < settings_.depth; ++index) {
       const crpc::Session& session = sessions_[index % sessions_.size()];
-      settings_.style == Style::kRaw ? call_with_callback(session) : crpc::spawn_task(await_calls(session));
+      if (settings_.style == Style::kRaw) {
+        call_with_callback(session);
+      } else {
+        crpc::spawn_task(settings_.style == Style::kIdiomatic ? await_calls(session)
+                                                              : await_calls_with_attachments(session));
+      }
     }
   }
   void stop_callers() {
@@ -193,6 +210,23 @@ class ClosedLoop {
       const auto is_correct = [&](const Receipt& receipt) {
         return workload_.is_receipt_correct(debit, {receipt.sequence(), receipt.balance()},
                                             receipt.attachment());
+      };
+      continues = record_result(result.is_ok(), result.is_ok() && is_correct(result.get_response()));
+    }
+  }
+
+  crpc::Task<> await_calls_with_attachments(crpc::Session session) {
+    const AccountClient stub(std::move(session));
+    crpc::WithAttachment request(SharedDebit(), workload_.request_buffer);
+    for (bool continues = true; continues;) {
+      const RawDebit debit = Workload::make_debit(++sequence_);
+      request.message.set_sequence(debit.sequence);
+      request.message.set_account(debit.account);
+      request.message.set_cents(debit.cents);
+      const auto result = co_await stub.debit_with_attachment(request);
+      const auto is_correct = [&](const crpc::WithAttachment<SharedReceipt>& receipt) {
+        return workload_.is_receipt_correct(debit, {receipt.message.sequence(), receipt.message.balance()},
+                                            crpc::as_text(receipt.attachment.get_view()));
       };
       continues = record_result(result.is_ok(), result.is_ok() && is_correct(result.get_response()));
     }
@@ -263,9 +297,11 @@ int main(int argc, char** argv) try {
   ledger::add_duration_flag<std::ratio<1>>(app, "--seconds", settings.duration, 0.01, 3600, "Measured time");
   ledger::add_duration_flag<std::micro>(app, "--handler-us", settings.handler_time, 0, 1e6,
                                         "Time of a handler");
-  ledger::add_enum_flag(app, "--style", settings.style,
-                        {{"raw", Style::kRaw}, {"idiomatic", Style::kIdiomatic}},
-                        "Bytes with callbacks, or generated stubs with coroutines on both sides");
+  ledger::add_enum_flag(
+      app, "--style", settings.style,
+      {{"raw", Style::kRaw}, {"idiomatic", Style::kIdiomatic}, {"attachment", Style::kAttachment}},
+      "Bytes with callbacks, generated stubs with coroutines on both sides, or those with a crpc_attachment "
+      "field");
   ledger::add_number_flag(app, "--depth", settings.depth, 1, 1 << 18, "Outstanding calls in total");
   ledger::add_number_flag(app, "--sessions", settings.session_count, 1, 4096,
                           "Sessions that share the calls");

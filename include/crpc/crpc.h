@@ -2,6 +2,7 @@
 
 // The whole API, except crpc/http_endpoint.h, crpc/protobuf.h, crpc/testing.h and crpc/replication/.
 
+#include "crpc/attachment.h"
 #include "crpc/builtin_methods.h"
 #include "crpc/client.h"
 #include "crpc/endpoint.h"

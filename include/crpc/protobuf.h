@@ -2,13 +2,14 @@
 
 // Lets Method use Protocol Buffers messages. A program that includes this header links libprotobuf.
 
+#include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/message_lite.h>
 
 #include <concepts>
 #include <cstdint>
 #include <tuple>
 
-#include "crpc/typed.h"
+#include "crpc/attachment.h"
 
 namespace crpc {
 
@@ -26,4 +27,79 @@ struct Codec<Message> {
   }
 };
 
+namespace detail {
+
+template <class Message>
+concept HasAttachmentField = std::derived_from<Message, google::protobuf::MessageLite> && requires {
+  Message::kCrpcAttachmentFieldNumber;
+};
+
+/// The attachment is the field `bytes crpc_attachment` on the wire, so other languages need no support.
+template <HasAttachmentField Message>
+struct AttachmentFraming<Message> {
+  static std::size_t get_head_size(const Message& message, std::size_t attachment_bytes) {
+    return Codec<Message>::get_encoded_size(message) + count_prefix_bytes(attachment_bytes);
+  }
+  static void encode_head(const Message& message, std::size_t attachment_bytes, std::span<std::byte> output) {
+    const std::size_t message_bytes = output.size() - count_prefix_bytes(attachment_bytes);
+    Codec<Message>::encode_message(message, output.first(message_bytes));
+    if (attachment_bytes == 0) return;
+    auto* const prefix = reinterpret_cast<std::uint8_t*>(&output[message_bytes]);
+    std::ignore = Output::WriteVarint64ToArray(attachment_bytes, Output::WriteTagToArray(kTag, prefix));
+  }
+  static std::optional<ByteView> decode_head(ByteView input, Message& message) {
+    const Field field = find_field(input);
+    const auto merge_fields = [&](ByteView fields) {
+      Input stream = open_stream(fields);
+      return message.MergePartialFromCodedStream(&stream) && stream.ConsumedEntireMessage();
+    };
+    message.Clear();
+    if (!merge_fields(field.before) || !merge_fields(field.after)) return std::nullopt;
+    message.clear_crpc_attachment();  // The last of several occurrences applies.
+    return message.IsInitialized() ? std::optional(field.value) : std::nullopt;
+  }
+
+ private:
+  using Input = google::protobuf::io::CodedInputStream;
+  using Output = google::protobuf::io::CodedOutputStream;
+
+  enum WireType : std::uint32_t { kVarint, kFixed64, kLengthDelimited, kStartGroup, kEndGroup, kFixed32 };
+  struct Field {
+    ByteView before;
+    ByteView value{};
+    ByteView after{};
+  };
+
+  static constexpr std::uint32_t kTag =
+      std::uint32_t{Message::kCrpcAttachmentFieldNumber} << 3 | kLengthDelimited;
+
+  static std::size_t count_prefix_bytes(std::size_t attachment_bytes) {
+    return attachment_bytes == 0 ? 0 : Output::VarintSize32(kTag) + Output::VarintSize64(attachment_bytes);
+  }
+  static Input open_stream(ByteView bytes) {
+    return Input(reinterpret_cast<const std::uint8_t*>(bytes.data()), static_cast<int>(bytes.size()));
+  }
+  /// Divides `input` at the last occurrence of the field. The parser rejects what this function cannot skip.
+  static Field find_field(ByteView input) {
+    Field field{input};
+    Input stream = open_stream(input);
+    const auto get_position = [&] { return static_cast<std::size_t>(stream.CurrentPosition()); };
+    for (int group_depth = 0;;) {
+      const std::size_t start = get_position();
+      const std::uint32_t tag = stream.ReadTag();
+      const std::uint32_t type = tag & 7;
+      std::uint64_t size = type == kFixed64 ? 8 : type == kFixed32 ? 4 : 0;
+      if (tag == 0 || ((type == kVarint || type == kLengthDelimited) && !stream.ReadVarint64(&size)))
+        return field;
+      if (type == kVarint) continue;
+      const std::size_t offset = get_position();
+      if (size > input.size() - offset || !stream.Skip(static_cast<int>(size))) return field;
+      group_depth += type == kStartGroup ? 1 : type == kEndGroup ? -1 : 0;
+      if (tag == kTag && group_depth == 0)
+        field = {input.first(start), input.subspan(offset, size), input.subspan(offset + size)};
+    }
+  }
+};
+
+}  // namespace detail
 }  // namespace crpc

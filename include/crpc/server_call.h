@@ -73,6 +73,8 @@ class CallContext {
   /// Ends the caller's use of the context if it returns true.
   virtual bool withhold_response(ResponseGroupId /*group_id*/, ByteView /*response*/) { return false; }
   virtual void record_stage_times(const StageTimes& /*times*/) {}
+  /// True if a Reply may come from gather_buffers, because nothing reads its `payload`.
+  virtual bool can_gather() const { return false; }
   virtual bool is_cancelled() const = 0;
   virtual TimePoint get_time() const = 0;
 
@@ -224,6 +226,11 @@ class ServerCall {
 
   /// For adapters: returns the id of the caller's key.
   friend std::uint32_t get_key_id(const ServerCall& call) { return call.get_context().key_id; }
+  /// For typed messages. See CallContext.
+  friend bool accepts_gathered_reply(const ServerCall& call) { return call.get_context().can_gather(); }
+  friend const Buffer* get_request_storage(const ServerCall& call) {
+    return call.get_context().request_storage;
+  }
   /// For adapters that queue a call.
   friend void record_stage_times(ServerCall& call, const detail::StageTimes& times) {
     call.get_context().record_stage_times(times);

@@ -91,15 +91,36 @@ concept CopiedMessage = requires {
   requires Codec<Message>::kCopiesInput;
 };
 
-/// An encoded message: in place if it is small, otherwise in a Buffer that the library shares.
+/// A message type whose Codec can send and receive a part of it without a copy; see WithAttachment.
+template <class Message>
+concept SharedMessage = requires(const Message& message) {
+  Codec<Message>::gather_message(message);
+};
+
+/// `storage` is null or holds exactly `input`.
+template <class Message>
+bool decode_stored_message(ByteView input, [[maybe_unused]] const Buffer* storage, Message& message) {
+  if constexpr (SharedMessage<Message>) {
+    return Codec<Message>::decode_message(input, message, storage);
+  } else {
+    return Codec<Message>::decode_message(input, message);
+  }
+}
+
+/// An encoded request: in place if it is small, otherwise in a Buffer that the library shares.
 class EncodedMessage {
  public:
   template <class Message>
-  explicit EncodedMessage(const Message& message) : size_(Codec<Message>::get_encoded_size(message)) {
+  EncodedMessage(const Message& message, [[maybe_unused]] const Session& session)
+      : size_(Codec<Message>::get_encoded_size(message)) {
     if (size_ <= kInlineBytes) {
       Codec<Message>::encode_message(message, {inline_bytes_.data(), size_});
     } else {
       try {
+        if constexpr (SharedMessage<Message>) {
+          if (session.get_backend().can_gather()) buffer_ = Codec<Message>::gather_message(message);
+          if (!buffer_.empty()) return;
+        }
         buffer_ = Buffer(size_);
         Codec<Message>::encode_message(message, {buffer_.data(), size_});
       } catch (const std::bad_alloc&) {
@@ -248,7 +269,7 @@ class [[nodiscard]] TypedResult {
         response_bytes_ = storage != nullptr ? *storage : Buffer::copy_from(response);
         response = response_bytes_.get_view();
       }
-      if (Codec<Response>::decode_message(response, response_)) [[likely]]
+      if (detail::decode_stored_message(response, storage, response_)) [[likely]]
         return;
     } catch (const std::bad_alloc&) {
       status = Status::kResponseTooLarge;
@@ -280,7 +301,8 @@ class [[nodiscard]] TypedAwaitable {
   template <class Request>
   TypedAwaitable(const Session& session, MethodId method, const Request& request, const CallOptions& options,
                  const std::stop_token& stop_token)
-      : request_(request), awaitable_(session.call(method, request_.get_buffer(), options, stop_token)) {
+      : request_(request, session),
+        awaitable_(session.call(method, request_.get_buffer(), options, stop_token)) {
     if (request_.has_allocation_failed()) [[unlikely]]
       awaitable_.record_allocation_failure(options, stop_token);
   }
@@ -317,6 +339,11 @@ class TypedCall {
   ~TypedCall() = default;
 
   void respond(const Response& response) {
+    if constexpr (detail::SharedMessage<Response>) {
+      const Buffer bytes =
+          accepts_gathered_reply(*call_) ? Codec<Response>::gather_message(response) : Buffer();
+      if (!bytes.empty()) return call_->respond(bytes);
+    }
     call_->respond_in_place(Codec<Response>::get_encoded_size(response), [&](std::span<std::byte> output) {
       Codec<Response>::encode_message(response, output);
     });
@@ -373,7 +400,7 @@ struct Method {
     CallCallback decoder = [method = id, callback = std::move(callback)](const CallResult& result) mutable {
       callback(TypedResult<Response>(method, result));
     };
-    const detail::EncodedMessage message(request);
+    const detail::EncodedMessage message(request, session);
     if (message.has_allocation_failed()) [[unlikely]]
       return detail::refuse_unallocated_call(session, std::move(decoder));
     return message.visit_bytes(
@@ -398,7 +425,7 @@ struct Method {
 
   TypedResult<Response> call_blocking(const Session& session, const Request& request,
                                       const CallOptions& options = {}) const {
-    const detail::EncodedMessage message(request);
+    const detail::EncodedMessage message(request, session);
     if (message.has_allocation_failed()) [[unlikely]]
       return decode_result(detail::refuse_unallocated_blocking_call(session, options));
     return decode_result(
@@ -463,7 +490,8 @@ struct Method {
  private:
   /// Refuses `call` if `input`, its request, does not parse.
   static bool decode_request(ServerCall& call, ByteView input, Request& request) {
-    if (Codec<Request>::decode_message(input, request)) return true;
+    const Buffer* const storage = detail::SharedMessage<Request> ? get_request_storage(call) : nullptr;
+    if (detail::decode_stored_message(input, storage, request)) return true;
     call.refuse(detail::format_parse_error("request", call.get_method(), input), Status::kInvalidMessage);
     return false;
   }

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <utility>
 #include <vector>
 
 #include "core/channel.h"
+#include "core/transfer/message.h"
 #include "crpc/statistics.h"
 #include "crypto/packet_protector.h"
 #include "util/assert.h"
@@ -58,8 +60,14 @@ class BatchWriter {
       max_datagram_count_ = std::min(max_datagram_count_, byte_count / fragment_bytes / 2 + 2);
   }
 
-  /// Names the bytes that the next batch will probably carry. Sealing this batch overlaps their cache misses.
-  void set_prefetch_range(ByteView bytes) { prefetch_range_ = bytes; }
+  /// The next batch will probably carry the bytes after `range`. Sealing this one overlaps their cache
+  /// misses.
+  void append_range(const MessageView& message, Range range) {
+    message.visit_pieces(range, [this](ByteView piece) {
+      std::memcpy(append_bytes(piece.size()), piece.data(), piece.size());
+    });
+    prefetch_range_ = message.get_piece(range.end);
+  }
 
   /// Queues a control datagram. A batch may be open meanwhile.
   void write_control(const LocalAddress& source, const Address& destination, ByteView body, ByteView tag);

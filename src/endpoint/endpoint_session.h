@@ -27,6 +27,7 @@ class EndpointSession final : public ClientSession, public ListHook<EndpointSess
   std::shared_ptr<ClientSession> create_sibling() const override {
     return std::make_shared<EndpointSession>(*get_owner(), loop_handle_);
   }
+  bool can_gather() const override { return true; }
   CallId submit_call(const Submission& submission, const CallOptions& options,
                      CallCallback&& callback) override;
   CallResult call_blocking(const Submission& submission, const CallOptions& options) override;

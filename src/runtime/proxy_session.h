@@ -9,6 +9,7 @@ namespace crpc::detail {
 /// What a retrying session needs from the backend of a proxy session.
 class ProxyBackend : public SessionBackend {
  public:
+  bool can_gather() const override { return true; }
   /// Runs `task` on the endpoint's thread, once the calls and cancellations so far have reached the endpoint.
   /// If the Client is being destroyed, `task` is only kept until then.
   virtual void post_after_calls(std::function<void()> task) = 0;

@@ -20,6 +20,7 @@ class RedirectableSession : public SessionBackend {
   bool post_continuation(std::function<void()> continuation) override {
     return backend_.post_continuation(std::move(continuation));
   }
+  bool can_gather() const override { return backend_.can_gather(); }
   bool has_closed() const override { return backend_.has_closed(); }
   bool admit_retry() override { return current_backend_.load()->admit_retry(); }
   bool has_connection() const override { return current_backend_.load()->has_connection(); }

@@ -67,6 +67,7 @@ class WorkerContext final : public CallContext {
   CallContext* defer_call() override {
     return is_on_heap_ ? this : new WorkerContext(std::move(call_), true);
   }
+  bool can_gather() const override { return accepts_gathered_reply(call_); }
   bool is_cancelled() const override { return call_.is_cancelled(); }
   TimePoint get_time() const override { return read_time(call_); }
 

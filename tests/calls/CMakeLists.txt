@@ -2,7 +2,8 @@ if(NOT CRPC_BUILD_PROGRAMS)
   return()
 endif()
 
-crpc_generate_stubs(store_stubs PROTOS protos/store/messages.proto protos/store/store.proto IMPORT_DIRECTORIES protos)
+crpc_generate_stubs(store_stubs PROTOS protos/store/blobs.proto protos/store/messages.proto protos/store/store.proto
+                    IMPORT_DIRECTORIES protos)
 crpc_add_test(calls_test store_stubs crpc::testing)
 # The loopback and simulation fixtures cannot share a translation unit.
 set_target_properties(calls_test PROPERTIES UNITY_BUILD OFF)

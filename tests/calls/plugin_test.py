@@ -96,6 +96,13 @@ class PluginTest(unittest.TestCase):
         with self.assertRaisesRegex(GenerationError, "the type bank.ShardClient has the name of a class"):
             generate_method_ids(format_service("Shard", "Debit") + " message ShardClient {}")
 
+    def test_rejects_an_attachment_that_is_not_one_bytes_field(self) -> None:
+        for field in ["string crpc_attachment = 1;", "repeated bytes crpc_attachment = 1;",
+                      "oneof kind { bytes crpc_attachment = 1; }"]:
+            with self.assertRaisesRegex(GenerationError, "bank.Blob.crpc_attachment must have the type bytes"):
+                generate_method_ids(format_service("Shard", "Debit") + f" message Blob {{ {field} }}"
+                                    " service Blobs { rpc Put(Blob) returns (Blob); }")
+
     def test_omits_a_streaming_method(self) -> None:
         expected_ids = generate_method_ids(format_service("Shard", "Debit"))
         for prefix in ["Watch(", "returns ("]:

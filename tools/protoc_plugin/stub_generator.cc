@@ -12,6 +12,8 @@
 namespace crpc_plugin {
 namespace {
 
+using google::protobuf::Descriptor;
+using google::protobuf::FieldDescriptor;
 using google::protobuf::FileDescriptor;
 using google::protobuf::MethodDescriptor;
 using google::protobuf::ServiceDescriptor;
@@ -180,6 +182,18 @@ void check_service(const ServiceDescriptor& service) {
   }
 }
 
+std::string format_message_type(const Descriptor& message) {
+  std::string name = cpp::QualifiedClassName(&message);
+  const FieldDescriptor* const field = message.FindFieldByName("crpc_attachment");
+  if (field == nullptr) return name;
+  if (field->type() != FieldDescriptor::TYPE_BYTES || field->is_repeated() || field->is_required() ||
+      field->real_containing_oneof() != nullptr) {
+    throw crpc::Error(fmt::format(
+        "{} must have the type bytes, and be neither repeated, required nor in a oneof", field->full_name()));
+  }
+  return fmt::format("::crpc::WithAttachment<{}>", name);
+}
+
 /// Returns `text_template` once for each method of `service`.
 std::string format_methods(const ServiceDescriptor& service, std::string_view text_template) {
   std::string text;
@@ -191,8 +205,8 @@ std::string format_methods(const ServiceDescriptor& service, std::string_view te
                         fmt::arg("constant", fmt::format("k{}", method.name())),
                         fmt::arg("function", get_function_name(method)),
                         fmt::arg("blocking_function", get_function_name(method, "_blocking")),
-                        fmt::arg("request", cpp::QualifiedClassName(method.input_type())),
-                        fmt::arg("response", cpp::QualifiedClassName(method.output_type())));
+                        fmt::arg("request", format_message_type(*method.input_type())),
+                        fmt::arg("response", format_message_type(*method.output_type())));
   }
   return text;
 }

@@ -16,22 +16,27 @@ DEPTHS = (1, 32, 64, 96, 512, 4096, 16384)
 MEAN_ATTACHMENT_BYTES = 256
 
 
-def compare_styles(benchmark: Benchmark, title: str, shapes: Mapping[str, Flags], min_ratio: float) -> Table:
+def compare_styles(
+    benchmark: Benchmark, title: str, shapes: Mapping[str, Flags], min_ratios: Mapping[str, float]
+) -> Table:
+    """`min_ratios` has the part of the raw rate that each other style must reach."""
     loads: dict[str, Flags] = {
         f"{label}: {style}": {**flags, "style": style}
         for label, flags in shapes.items()
-        for style in ("raw", "idiomatic")
+        for style in ("raw", *min_ratios)
     }
     table = measure_closed_loops(benchmark, title, loads)
     for label in shapes:
-        table.check_ratio(f"{label}: idiomatic", f"{label}: raw", min_ratio)
+        for style, min_ratio in min_ratios.items():
+            table.check_ratio(f"{label}: {style}", f"{label}: raw", min_ratio)
     return table
 
 
 def measure_small_calls(attachment_bytes: int, benchmark: Benchmark) -> Table:
     sizes = {"request_bytes": attachment_bytes, "response_bytes": attachment_bytes}
     shapes = {f"{depth} calls": {"depth": depth, **sizes} for depth in DEPTHS}
-    table = compare_styles(benchmark, f"16 B and an attachment of {attachment_bytes} B", shapes, 0.7)
+    title = f"16 B and an attachment of {attachment_bytes} B"
+    table = compare_styles(benchmark, title, shapes, {"idiomatic": 0.7})
     for fewer, more in pairwise(shapes):
         table.check_ratio(f"{more}: idiomatic", f"{fewer}: idiomatic", 1 - REGRESSION_TOLERANCE)
     return table
@@ -39,7 +44,8 @@ def measure_small_calls(attachment_bytes: int, benchmark: Benchmark) -> Table:
 
 def measure_large_messages(benchmark: Benchmark) -> Table:
     shapes = {f"{kind}s": {"depth": 4, f"{kind}_bytes": LARGEST_CHUNK_BYTES} for kind in DIRECTIONS}
-    return compare_styles(benchmark, "four outstanding messages of 4 MB", shapes, 0.8)
+    min_ratios = {"idiomatic": 0.8, "attachment": 0.9}
+    return compare_styles(benchmark, "four outstanding messages of 4 MB", shapes, min_ratios)
 
 
 CASES = {

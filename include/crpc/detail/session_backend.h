@@ -55,6 +55,8 @@ class SessionBackend {
   virtual void cancel_call(CallId id) = 0;
   virtual void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) = 0;
   virtual void close_session() = 0;
+  /// True if a Submission may come from gather_buffers, because nothing reads its `request`.
+  virtual bool can_gather() const { return false; }
   /// True if every further call gets Status::kClosed.
   virtual bool has_closed() const = 0;
   /// Runs `continuation` on the endpoint's thread, in a later poll or when the endpoint is destroyed.

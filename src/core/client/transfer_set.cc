@@ -413,17 +413,17 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
   BatchWriter& writer = builder.get_writer();
   Transfer& transfer = *call.transfer;
   const bool is_new_range = transfer.scheduler.get_lost_bytes() == 0;
-  const std::size_t message_bytes = call.message.size();
+  const MessageView message(call.message.body, call.message.metadata.get_view());
+  const std::size_t message_bytes = message.size();
   const CallParameters parameters =
       call.make_parameters(method_encoder_.get_code(call.method), builder.get_time());
   const std::size_t expected_response_kib =
       PushFrame::encode_expected_size(call.session->estimate_response_bytes(call.method));
   if (transfer_count_ == 1 && max_bytes == message_bytes)
     writer.balance_batches(message_bytes, channel_.get_fragment_bytes());
-  Range range;
   do {
     method_encoder_.write_prefix(writer, call.method);
-    range =
+    Range range =
         transfer.scheduler.take_range(std::min(max_bytes, writer.get_free_bytes() - kFrameBytes<PushFrame>));
     max_bytes -= range.size();
     builder.record_item(SentItem::Kind::kPush, call.sequence, range);
@@ -438,11 +438,8 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
       if (is_new_range) frame.allowance_bytes = grant_allowance(builder, call, pull_budget);
     }
     frame.payload_bytes = range.size();
-    call.message.visit_pieces(range, [&](ByteView piece) {
-      std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
-    });
+    writer.append_range(message, range);
   } while (max_bytes > 0 && reserve_push(builder, method_encoder_, call, max_bytes));
-  writer.set_prefetch_range(call.message.get_body_from(range.end));
   if (transfer.state == Transfer::State::kProbeDue) transfer.state = Transfer::State::kProbeSent;
 }
 

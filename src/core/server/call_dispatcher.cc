@@ -340,12 +340,13 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   SideEntry* entry = get_connection().side_table.find_entry(frame.sequence);
   const AnswerEntry* answer =
       entry != nullptr ? entry->answer : get_connection().window.find_answer(frame.sequence);
-  ByteView response = entry != nullptr ? entry->response.get_view() : ByteView();
-  if (answer != nullptr && answer->get_kind() == AnswerKind::kResponse) response = answer->get_payload();
+  MessageView response = entry != nullptr ? MessageView(entry->response) : MessageView(ByteView());
+  if (answer != nullptr && answer->get_kind() == AnswerKind::kResponse)
+    response = MessageView(answer->get_payload());
   // The response may have expired since the client learned its size.
   if (entry != nullptr && answer != nullptr && answer->get_kind() == AnswerKind::kFailure)
     return replies_.repeat_answer(frame.sequence);
-  if (response.empty()) return;
+  if (response.size() == 0) return;
   // The client knows of the outcome, so a POLL need not repeat it.
   if (entry != nullptr) unlink_element<SideEntry>(*entry);
   const std::uint64_t offset = frame.offset;

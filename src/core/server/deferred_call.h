@@ -98,6 +98,7 @@ class DeferredCall final : public CallContext {
   void destroy_call(BlockPool& pool) { pool.destroy_object(this, trailing_bytes_); }
 
   void send_reply(const Reply& reply) override;
+  bool can_gather() const override { return true; }
   void drop_call() noexcept override;
   CallContext* defer_call() override { return this; }
   void record_stage_times(const StageTimes& times) override { stage_times = times; }

@@ -115,6 +115,7 @@ class InlineCall final : public CallContext {
   void share_deferring_methods(DeferringMethods& methods) { deferring_methods_ = &methods; }
 
   void send_reply(const Reply& reply) override;
+  bool can_gather() const override { return true; }
   void drop_call() noexcept override {}
   CallContext* defer_call() override;
   bool withhold_response(ResponseGroupId group_id, ByteView response) override;

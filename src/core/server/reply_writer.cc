@@ -262,7 +262,7 @@ void ReplyWriter::write_outcome(SideEntry& entry, bool is_polled) {
     writer_.append_frame<TimingFrame>(entry.sequence, entry.queued_ticks, entry.handler_ticks);
   };
   const Channel& channel = connection_->channel;
-  const ByteView payload = entry.answer != nullptr ? entry.answer->get_payload() : entry.response.get_view();
+  const ByteView payload = entry.answer != nullptr ? entry.answer->get_payload() : ByteView();
   const bool is_whole =
       entry.answer != nullptr &&
       (entry.answer->get_kind() != AnswerKind::kResponse || payload.empty() ||
@@ -274,7 +274,8 @@ void ReplyWriter::write_outcome(SideEntry& entry, bool is_polled) {
     if (is_timed) write_timing(kFrameBytes<DataFrame> + kMinFragmentBytes);
     const std::size_t allowance_bytes = std::exchange(entry.allowance_bytes, 0);
     const std::size_t first_bytes = is_polled ? kMinFragmentBytes : channel.get_fragment_bytes();
-    write_range(entry.sequence, payload, {0, std::max(allowance_bytes, first_bytes)}, false);
+    write_range(entry.sequence, entry.answer != nullptr ? MessageView(payload) : MessageView(entry.response),
+                {0, std::max(allowance_bytes, first_bytes)}, false);
   }
 }
 
@@ -307,14 +308,15 @@ void ReplyWriter::repeat_answer(std::uint64_t sequence) {
   const Channel& channel = connection_->channel;
   if (answer->get_kind() == AnswerKind::kResponse &&
       answer->get_payload().size() > channel.get_small_message_limit()) {
-    write_range(sequence, answer->get_payload(), {0, channel.get_fragment_bytes()}, true);
+    write_range(sequence, MessageView(answer->get_payload()), {0, channel.get_fragment_bytes()}, true);
   } else {
     context_.server_link.record_repetition(answer->get_entry_bytes(), connection_->backlogged_rate);
     write_entry(RunType::kRepeatedAnswers, sequence, answer->get_kind(), answer->get_payload());
   }
 }
 
-void ReplyWriter::write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window) {
+void ReplyWriter::write_range(std::uint64_t sequence, const MessageView& response, Range range,
+                              bool is_in_window) {
   range.end = std::min(range.end, response.size());
   if (range.begin == 0) writer_.balance_batches(range.end, connection_->channel.get_fragment_bytes());
   while (range.begin < range.end) {
@@ -322,9 +324,8 @@ void ReplyWriter::write_range(std::uint64_t sequence, ByteView response, Range r
     const std::size_t size = std::min(range.size(), writer_.get_free_bytes() - kFrameBytes<DataFrame>);
     is_repeatable_ = false;
     writer_.append_frame<DataFrame>(sequence, is_in_window, response.size(), range.begin, size);
-    std::memcpy(writer_.append_bytes(size), &response[range.begin], size);
+    writer_.append_range(response, {range.begin, range.begin + size});
     range.begin += size;
-    writer_.set_prefetch_range(response.subspan(range.begin));
   }
 }
 

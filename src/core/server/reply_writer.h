@@ -90,7 +90,7 @@ class ReplyWriter {
     write_entry(RunType::kRepeatedAnswers, sequence, AnswerKind::kGrant, get_layout_bytes(rate_code));
   }
   /// Writes the bytes of `range` that `response` has.
-  void write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window);
+  void write_range(std::uint64_t sequence, const MessageView& response, Range range, bool is_in_window);
   void write_key_choice(const KeyChoiceFrame& choice) {
     reserve_bytes(kFrameBytes<KeyChoiceFrame>);
     writer_.append_frame<KeyChoiceFrame>(choice);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <span>
+#include <array>
 
 #include "core/transfer/range_set.h"
 #include "crpc/buffer.h"
@@ -16,21 +16,39 @@ struct Message {
   Buffer metadata;
 
   std::size_t size() const { return body.size() + metadata.size(); }
+};
 
-  /// Passes the one or two pieces of memory that hold `range` to `visitor`.
+/// The pieces of memory that hold a message.
+class MessageView {
+ public:
+  explicit MessageView(ByteView bytes) : pieces_{bytes} {}
+  explicit MessageView(const Buffer& body, ByteView metadata = {}) {
+    const auto [first, second] = get_pieces(body);
+    pieces_ = {first, second, metadata};
+  }
+
+  std::size_t size() const { return pieces_[0].size() + pieces_[1].size() + pieces_[2].size(); }
+  /// Returns the bytes from `offset` to the end of their piece, or none beyond the message.
+  ByteView get_piece(std::size_t offset) const {
+    for (const ByteView& piece : pieces_) {
+      if (offset < piece.size()) return piece.subspan(offset);
+      offset -= piece.size();
+    }
+    return {};
+  }
+  /// Passes the pieces of `range` to `visitor`.
   template <class Visitor>
   void visit_pieces(Range range, Visitor visitor) const {
     CRPC_ASSERT(range.end <= size());
-    const std::size_t boundary = std::clamp<std::size_t>(body.size(), range.begin, range.end);
-    if (range.begin < boundary) visitor(std::span(body.data() + range.begin, boundary - range.begin));
-    if (boundary < range.end)
-      visitor(std::span(metadata.data() + (boundary - body.size()), range.end - boundary));
+    for (ByteView piece; range.size() > 0; range.begin += piece.size()) {
+      piece = get_piece(range.begin);
+      piece = piece.first(std::min(piece.size(), range.size()));
+      visitor(piece);
+    }
   }
 
-  /// Returns the body from `offset` on, or no bytes if it ends before.
-  ByteView get_body_from(std::size_t offset) const {
-    return body.get_view().subspan(std::min(offset, body.size()));
-  }
+ private:
+  std::array<ByteView, 3> pieces_;
 };
 
 }  // namespace crpc::detail

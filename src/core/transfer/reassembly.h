@@ -20,11 +20,11 @@ class Reassembly {
         offset > received_.get_prefix_end())
       return false;
     const Range range{offset, offset + bytes.size()};
-    message_.visit_pieces(range, [&](std::span<std::byte> piece) {
-      std::memcpy(piece.data(), bytes.data(), piece.size());
+    view_.visit_pieces(range, [&](ByteView piece) {
+      std::memcpy(const_cast<std::byte*>(piece.data()), bytes.data(), piece.size());
       bytes = bytes.subspan(piece.size());
     });
-    const ByteView later_bytes = message_.get_body_from(offset + kPrefetchDistance);
+    const ByteView later_bytes = view_.get_piece(offset + kPrefetchDistance);
     prefetch_for_write(later_bytes.data(), std::min(later_bytes.size(), range.size()));
     if (range.size() > 0) received_.insert_range(range);
     return true;
@@ -40,6 +40,7 @@ class Reassembly {
   static constexpr std::size_t kMinBytesPerGap = 256;
 
   Message message_;
+  MessageView view_{message_.body, message_.metadata.get_view()};
   RangeSet received_;
 };
 
