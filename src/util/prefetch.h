@@ -28,7 +28,7 @@ template <class Object>
   for (std::size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
     const std::byte* line = static_cast<const std::byte*>(address) + offset;
 #ifdef __x86_64__
-    asm volatile("prefetchw %a0" : : "p"(line));  // Without -mprfchw the builtin only reads.
+    asm volatile("prefetchw (%0)" : : "r"(line));  // Without -mprfchw the builtin only reads.
 #else
     __builtin_prefetch(line, 1);
 #endif
