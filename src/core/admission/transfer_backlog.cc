@@ -152,8 +152,8 @@ void TransferBacklog::advance_time(TimePoint now) {
   const bool is_in_slow_start = sample >= 2 * throughput_;
   // It falls slowly, because pauses and refusals cause a dip while the remaining congestion windows grow.
   // Short transfers cannot speed up at all, so a throughput that followed the dip would deepen it.
-  const double weight = std::min(
-      1.0, (has_paused_transfer_ || is_latest_transfer_short_ ? 1.0 : 4.0) * duration / median_timeout_);
+  const double gain = has_paused_transfer_ ? 1.0 : is_latest_transfer_short_ ? 0.5 : 4.0;
+  const double weight = std::min(1.0, gain * duration / median_timeout_);
   throughput_ = std::max(sample, throughput_ + weight * (sample - throughput_));
   std::erase_if(flows_, [now](const auto& item) {
     return item.second.transfer_count == 0 && now >= item.second.limit_end_time;

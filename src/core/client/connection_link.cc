@@ -100,8 +100,9 @@ std::optional<ConnectionLink::Reply> ConnectionLink::handle_datagram(const DataH
               .lacks_common_key = keys.has_pending_offer() && !keys.handle_reply(*ack, frames)};
   if (reply.ack_delay) *reply.ack_delay -= std::min(*reply.ack_delay, summary->hold_duration);
   const bool has_concurrent_calls = exchange.get_call_count() > 1;
-  exchange.handle_frames(*ack, frames,
-                         recovery.get_rtt().get_latest_rtt() - recovery.get_rtt().get_base_rtt(), now);
+  // Further slots also lengthen a wait behind slow callbacks, which delays only this client.
+  const RttEstimator& rtt = recovery.get_rtt();
+  exchange.handle_frames(*ack, frames, rtt.get_latest_rtt() - rtt.get_base_rtt() + queue_delay / 4, now);
   if (exchange.take_small_call_flag()) {
     flows.record_small_call();
     // Neither transfers nor calls that are made one at a time gain from a parallel connection.
