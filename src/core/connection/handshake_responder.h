@@ -1,7 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <map>
+#include <unordered_map>
 
 #include "core/server/connection_table.h"
 
@@ -41,6 +41,11 @@ class HandshakeResponder {
  private:
   /// The client's nonce and key.
   using AttemptId = std::pair<Nonce, KeyId>;
+  struct AttemptHash {
+    std::size_t operator()(const AttemptId& id) const noexcept {
+      return std::hash<std::string_view>()(as_text(id.first));
+    }
+  };
   struct Attempt {
     /// Zero while the HELLO is in `queue_`.
     std::uint64_t connection_id = 0;
@@ -100,9 +105,9 @@ class HandshakeResponder {
   TimePoint last_retry_time_;
   /// Of the postponed attempts. `retry_order_` has the same entries, earliest first, and those of attempts
   /// that have returned.
-  std::map<AttemptId, TimePoint> retry_times_;
+  std::unordered_map<AttemptId, TimePoint, AttemptHash> retry_times_;
   std::deque<std::pair<AttemptId, TimePoint>> retry_order_;
-  std::map<AttemptId, Attempt> attempts_;
+  std::unordered_map<AttemptId, Attempt, AttemptHash> attempts_;
   /// The answered attempts with their expiry times, oldest first.
   std::deque<std::pair<AttemptId, TimePoint>> attempt_order_;
   /// Those of the latest handshakes that expected another service name, newest first.
