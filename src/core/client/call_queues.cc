@@ -186,13 +186,13 @@ void CallQueues::set_server_limits(Peer& peer, std::uint32_t max_slots, std::uin
 }
 
 void CallQueues::report_with_extras(Call& call, Completion completion, bool is_final, TimePoint now) {
+  if (call.extras == nullptr) return;
   if (call.has_retry_handler) {
     RetryHandler& handler = call.take_retry_handler();
     handler.adopt_call(call, completion, *this);
     report_outcome(call, completion, is_final, now);
     return handler.remove_call();
   }
-  if (call.extras == nullptr) return;
   CallExtras& extras = *call.extras;
   if (call.is_timed()) {
     if (!call.is_transmitted) extras.timing = {.queued = now - call.submit_time};
