@@ -44,7 +44,8 @@ Characters that no host name can have are now a syntax error, because the resolv
 ## Memory for past addresses
 
 A `Client` kept a thread number for each name, and a retry budget for each that had needed a retry. Both tables now have a limit. Over 25,000 further addresses
-the heap went from 19.2 to 19.4 MB. It was not measured before the change.
+the heap went from 19.2 to 19.4 MB. It was not measured before the change. A later check made one call through a retrying session to each of 40,000 addresses:
+after every 10,000 the heap had 20.4 to 20.6 MB, a server included, and 15.0 MB if nothing answered.
 
 ## The queue limits
 
@@ -58,4 +59,5 @@ Two bugs stay open, because each expected failure contradicts a regular test wit
   The four tests of an excess rate are late by what the limiter accepts before it calls a queue stalled. A tolerance of 1/50 of the timeout instead of 1/10 gives 4.3 to 8.3 ms, so one of the four meets its 5 ms.
   It would start refusing bursts to a healthy server after 2 ms of a 100 ms timeout, and was not kept.
 - `OldestMessageStaysWithinMaxQueuedBytes` has two requests that together exceed the limit. `OldestMessagesLeaveSpaceForSmallCalls` requires both to be queued. A stream that waits instead is
-  [starved](bug-small-calls-starve-stream.md) unless it can reserve the room, which is one more rule. Not built.
+  [starved](bug-small-calls-starve-stream.md) unless it can reserve the room, which is one more rule. `OldestMessageTakesNoSpaceFromAnotherServer` would also need the message to be displaced again. Not built:
+  it would save no memory, because the stream's window owns those bytes. Leaving them out of `queued_bytes` would pass the test and change nothing.

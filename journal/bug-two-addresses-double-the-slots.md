@@ -17,8 +17,12 @@ One `SlotUsage` for all members with equal incarnations, where a freed slot wake
 Its limit excludes what the others still hold there. Their share can only fall, so the balancer's check every 10 ms suffices to return it, and the path of a small call is unchanged.
 Shared credits are summed over the members when a transfer takes one.
 
-**Cost.** A retry no longer takes a second path to the server that the owner uses. The streams of a balanced session still have the owner's slots, beside those of the members.
+**Cost.** A retry no longer takes a second path to the server that the owner uses.
 
-**Tests.** `SharedServerTest`.
+**Streams.** Those of a balanced session still had the owner's slots, beside those of the members. The owner now joins the members once a stream has connected it, and so takes the calls
+of its server, as under the ordered policy. Its queued calls move like any member's, except those of streams. It gets no call once its server has left the name.
+Putting streams on a member instead would have ended them at a DNS change.
+
+**Tests.** `SharedServerTest` and `BalancedStreamTest`.
 
 `crpc-simulate --routing` now balances some sessions on every third seed, and 6,000 fresh seeds pass. It checks promises 1 and 2; the simulator that checks slots on the wire opens no balanced session.

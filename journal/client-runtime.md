@@ -243,3 +243,25 @@ coroutine's frame, with four failed store forwards.
 - GCC 12 destroys the members of a braced `CallOptions` twice inside a `co_await` expression, a use after free with
   `on_resolution`. Designated initializers need an aggregate, so the user guide gives the workaround.
 - Clang 14 cannot compile a coroutine with `-fsanitize=function`.
+
+## The gateway on eight cores
+
+The target is 3.3M calls/s to 400 servers at the SLO, from two producers through six endpoint threads: 67 servers and 550k calls/s for each.
+
+**Roofline.** A p99 of 1 ms needs a pass over a thread's connections every 700 us, in which 385 calls arrive. On a fast host an exchange costs the client about 6 us and a call 0.55 us, so the pass takes 610 us.
+On a host at 0.6 of that speed, the exchanges alone take 670 us.
+
+| Shape and host | Result |
+|---|---|
+| One sixth of it, on a busy host with fast cores; single runs of 1 to 1.5 s | p99 0.75 to 0.88 ms at 550k to 600k calls/s in four of five runs, and 0.96 to 2.4 ms at 700k. Saturated: 0.75M to 1.04M |
+| All of it, on an idle, slow host; three runs of 10 s at 8ea48727 | **Missed:** saturated at 2.99M calls/s, and 2.78M with retrying sessions. 5dc1139 is equal: 3.07M against 3.06M in runs of 3 s |
+
+At 700k calls/s the kernel has 53% of the thread's time, which on loopback includes the servers' receive path and their wake-up. The cipher has 8%, and reading the producers' cache lines about 10%.
+No other function has over 3%. The tables above have the attempts on those lines, and [socket options](socket-api.md) gain a few percent, so nothing was changed.
+
+## Calling styles against 5dc1139
+
+Seven alternating runs of `crpc-bench-api` at 8ea48727, on a contended host. One call at a time had 0.90 to 1.08 of the released rate in every style. With 512 calls, callbacks, typed calls and the ring had
+0.76 to 0.94, and awaitables 0.91 to 1.07. With both endpoints on one thread, which repeats within 2%, the difference was 8%, or 16 ns per call. About 5 ns were the constructor of `Call` reading its own bit fields, which 89e22fd2 removed.
+A single exchange has 12% more instructions and takes about 2% longer. The C API is unchanged, except for [retrying sessions](retries-without-copies.md), which had half of the plain rate.
+Awaitables of raw bytes still have 0.55 to 0.6 of the rate of callbacks.

@@ -78,3 +78,35 @@ What remains: 32 slots make the two threads take turns, so the work of both side
 and queued requests no longer fit the L2 cache. For a 4 MB response the handler copies the bytes into the message and libprotobuf copies
 them out, where a raw handler copies once. The list for queued calls in order of deadline, instead of a tree, was within the noise
 (0.90 to 1.24 in six raw shapes).
+
+## Slots that follow the server's speed
+
+32 slots halved the rate of 512 outstanding calls. Stubs with 256 B, in M calls/s, two runs: 0.9 to 1.0 with 32 slots, 1.1 to 1.3 with 64, 1.6 to 1.7 with 128, and 1.8 to 2.0 with 1,024.
+A larger constant has the costs in the table above. So a default session now adds a slot for each small response that arrives within 200 us of the base round trip while calls are queued.
+Each response later than 400 us removes one, and so does any other outcome. The extra slots are at most twice the calls in flight, so an idle session has 32 again, and a session with large responses has none.
+
+The trade-off is the wait of another client on the same server thread. Cells are its p99 in ms, and the rate of the deep session in thousand calls/s; three runs of 0.2 s.
+
+| Slots | 2 us handler | 20 us handler | Stubs with 256 B, relative |
+|---|---|---|---|
+| 32 | 0.14 to 0.19; 350 | 0.8 to 1.2; 43 | 0.5 |
+| 1,024 | 1.1 to 2.8; 448 | 36 to 43; 47 | 1.0 |
+| Added below 400 us, and otherwise removed (a1d41142) | 0.9 to 1.3; 404 | 0.7 to 1.1; 44 | 1 |
+| The same with 250 us | 0.31 to 0.41; 361 | | 0.98; 0.89 with a handler of 0.3 us |
+| The same with 100 us | 0.19 to 0.25; 346 | | 0.82 |
+| Added below 200 us, removed above 400 us (chosen) | 0.44 to 0.86; 369 | 0.9 to 1.1; 39 | 1.07; 1.01 |
+
+With one threshold, the doubling overshot it, and the slots then fell to 32. The other cost is that a server's crash leaves more outcomes unknown.
+A server's memory per session does not depend on the slots. With 1% loss, five shapes kept 0.97 to 1.05 of their rate at a1d41142. The simulated overload and incast tests pass unchanged.
+`crpc-ledger load` sets its slots, so its scenarios say nothing about this rule.
+
+| Other change, by itself | Gain | Kept |
+|---|---|---|
+| [Callbacks are postponed](slot-refill.md) whatever the session's own slots | 1.23 with 4,096 calls of 256 B, 1.30 with 16,384; 0.97 with 16 B | Yes |
+| As a bound: every allocation of both sides comes from a free list, also those of libprotobuf | 1.06 with 256 B, 1.01 with 16 B, in 21 pairs | No. A third of them are the library's |
+
+**Against 5dc1139,** stubs with 512 calls reach 2.18 times the rate with 256 B and 2.37 with 16 B (seven runs on an idle, slow host at 8ea48727; worst runs 885k and 422k with 256 B).
+At 8a2c98d5 on a faster, busy host it is 2.0 and 2.5, in 21 pairs.
+
+The profile is flat: of each side's time, the kernel has about 20%, the cipher 10%, and libc and libprotobuf 20 to 25%.
+Raw callbacks gained more, so stubs now have 0.54 to 0.67 of their rate, and the scenario's limit of 0.7 is missed. So is its check that more calls are no slower: 4,096 coroutine frames do not fit the cache.
