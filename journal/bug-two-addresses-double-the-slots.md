@@ -21,7 +21,8 @@ Shared credits are summed over the members when a transfer takes one.
 
 **Streams.** Those of a balanced session still had the owner's slots, beside those of the members. The owner now joins the members once a stream has connected it, and so takes the calls
 of its server, as under the ordered policy. Its queued calls move like any member's, except those of streams. It gets no call once its server has left the name.
-Putting streams on a member instead would have ended them at a DNS change.
+Putting streams on a member instead would have ended them at a DNS change. A model tester found a use after free in the first version:
+the members outlive their owner by one poll, in which a WELCOME made the balancer read it. They now leave the balancer when the owner is destroyed.
 
 **Tests.** `SharedServerTest` and `BalancedStreamTest`.
 

@@ -78,6 +78,25 @@ TEST_F(SharedServerTest, CallsThatAvoidedAFailingServerKeepTheirSlotsWhenTheSess
   EXPECT_EQ(answer_deferred_calls(kSlotCount), kSlotCount);
 }
 
+// The members of a session outlive it by one poll. AddressSanitizer detects an access to the session.
+TEST_F(SharedServerTest, ServerAnswersInThePollAfterABalancedSessionIsDestroyed) {
+  testing::Node& late_server = add_server();
+  late_server.pause();
+  options.balancing_policy = BalancingPolicy::kFewestOutstanding;
+  session = client->get_endpoint().open_session(
+      ServerName({server->get_address(), late_server.get_address()}), options);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  simulation.run_for(30ms);
+  const std::size_t connection_count = late_server.get_endpoint().list_connections().size();
+  client->get_endpoint().post_task([&] {
+    session = {};
+    late_server.resume();
+    client->consume_cpu_time(5ms, 0);
+  });
+  simulation.run_for(100ms);
+  EXPECT_GT(late_server.get_endpoint().list_connections().size(), connection_count);
+}
+
 TEST_F(SharedServerTest, CallsOnAFormerServerKeepTheirSlotsWhenRetriesGoThere) {
   const MutableServerName name({server->get_address()});
   server->get_endpoint().register_method(

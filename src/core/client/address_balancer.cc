@@ -267,7 +267,12 @@ bool AddressBalancer::check_members(TimePoint now) {
 }
 
 void AddressBalancer::release_members() {
-  for (ClientSession* session : list_sessions()) queues_.release_session(*session);
+  // They outlive the owner until the next poll.
+  for (ClientSession* session : list_sessions()) {
+    session->balancer.reset();
+    session->shares_server = false;
+    queues_.release_session(*session);
+  }
   members_.clear();
   shared_servers_.clear();
 }
