@@ -35,7 +35,7 @@ void CallWindow::add_block() {
   block_cursor_ = static_cast<std::byte*>(slabs_.allocate_block(get_shared_pool(), kBlockBytes));
   block_end_ = block_cursor_ + kBlockBytes;
   blocks_.push_back({block_cursor_, end_});
-  if (blocks_.size() > 1) prefetch_for_write(block_cursor_, kBlockBytes);
+  if (blocks_.size() > 1) prefetch_for_write(block_cursor_, kBlockDistance);
 }
 
 void CallWindow::prefetch_records(Range sequences) {

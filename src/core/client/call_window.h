@@ -53,6 +53,7 @@ class CallWindow {
 
   /// Returns the space that append_call has reserved.
   std::byte* append_bytes(std::size_t byte_count) {
+    prefetch_for_write(std::min(block_cursor_ + kBlockDistance, block_end_ - kBlockStep), kBlockStep);
     return std::exchange(block_cursor_, block_cursor_ + byte_count);
   }
 
@@ -79,6 +80,9 @@ class CallWindow {
  private:
   static constexpr std::size_t kPageCalls = 16;
   static constexpr std::size_t kBlockBytes = 4096;
+  /// In bytes. Prefetching a whole block at once would stall until most of it has arrived.
+  static constexpr std::size_t kBlockDistance = 1024;
+  static constexpr std::size_t kBlockStep = 384;
   /// In calls. A record must have arrived before it can tell its session and the target of its callback.
   static constexpr std::uint64_t kTargetDistance = 24;
   static constexpr std::uint64_t kRecordDistance = 2 * kTargetDistance;
