@@ -286,7 +286,8 @@ TEST_F(ProgressTest, BacklogOfAnOutageLeavesItsQueueInShortPolls) {
 
 TEST_F(ProgressTest, ClosedLoopWithinItsSlotsAndWindowStopsPassingTheQueue) {
   constexpr std::uint32_t kCallCount = 256;
-  start_nodes({}, {}, {.slot_count = kCallCount});
+  // The answers to each batch arrive before the next poll, as on a saturated thread.
+  start_nodes({}, {.hardware = {.cpu_per_poll = 100us}}, {.slot_count = kCallCount});
   const std::string request = make_payload(280);
   std::uint64_t submitted_count = 0;
   std::uint64_t queued_count = 0;
