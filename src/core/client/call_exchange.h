@@ -38,6 +38,8 @@ class CallExchange {
     return calls_.count_free_sequences() > 1 && requests_.get_unsent_bytes() < max_unsent_bytes_ &&
            !is_admission_paused_;
   }
+  /// The last eighth of a batch is left to queued calls.
+  bool has_room_to_overtake() const { return requests_.get_unsent_bytes() < max_unsent_bytes_ / 8 * 7; }
   /// While it is set, has_room is false.
   void set_admission_paused(bool is_paused) { is_admission_paused_ = is_paused; }
   /// Call it before the first call. `resolver` outlives the exchange, and knows it by `connection_id`.

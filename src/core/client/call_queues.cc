@@ -70,6 +70,19 @@ void CallQueues::update_readiness(ClientSession& session) {
   }
 }
 
+// Each step reads only what the previous call of this function has prefetched.
+void CallQueues::prefetch_next_sessions(const Peer& peer) {
+  constexpr std::size_t kCallBytes = sizeof(DetachedCall) + 4 * kCacheLineBytes;
+  auto session = peer.ready_sessions.begin();
+  const auto advance_session = [&] { return ++session != peer.ready_sessions.end(); };
+  if (!advance_session()) return;
+  if (auto call = session->queue.begin(); call != session->queue.end() && ++call != session->queue.end())
+    prefetch_for_write(&*call, kCallBytes);
+  if (!advance_session()) return;
+  if (!session->queue.empty()) prefetch_for_write(&session->queue.front(), kCallBytes);
+  if (advance_session()) prefetch_for_write(&*session, 4 * kCacheLineBytes);
+}
+
 void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   CRPC_ASSERT(call.state == CallState::kQueued && !call.is_transmitted);
   ClientSession& session = *call.session;
@@ -91,6 +104,7 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   } else {
     insert_call(other_deadlines_, call);
   }
+  if (session.queue.empty() || &session.queue.front() == &call) ExpiryLimiter::record_first_call(session);
   ++session.queued_count;
   ++session.peer->queued_count;
   session.peer->queued_bytes += call.get_queued_bytes();
@@ -136,7 +150,7 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   unlink_element<DeadlineTag>(call);
   erase_call(other_deadlines_, call);
   expiry_limiter_.remove_deadline(call);
-  --session.queued_count;
+  if (--session.queued_count > 0) ExpiryLimiter::record_first_call(session);
   if (--session.peer->queued_count == 0) set_exemption_share(*session.peer, false);
   session.peer->queued_bytes -= call.get_queued_bytes();
   if (call.is_oldest_stream_chunk) {

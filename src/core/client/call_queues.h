@@ -66,10 +66,9 @@ class CallQueues {
     enqueue_call(call, true);
   }
   /// Removes a call that takes a slot from its session's queue.
-  void dequeue_call(DetachedCall& call) {
-    if (has_backlog()) call.session->dequeue_time = context_.clock->get_recent_time();
-    remove_from_queue(call);
-  }
+  void dequeue_call(DetachedCall& call) { remove_from_queue(call); }
+  /// Call it at the start of the turn of the first ready session.
+  static void prefetch_next_sessions(const Peer& peer);
   /// Moves a queued call to the back of the queue of `target`.
   void move_queued_call(DetachedCall& call, ClientSession& target);
   /// Returns the queued call with the earliest deadline, or null.

@@ -282,11 +282,14 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
       max_bytes = requests.get_unsent_bytes() + kFullBatchBytes;
     return can_admit_queued_call(now) && requests.get_unsent_bytes() < max_bytes;
   };
+  const ClientSession* previous_session = nullptr;
   for (std::uint32_t count = 1; has_room(); ++count) {
     const bool is_in_turn = peer_.large_ready_sessions.empty();
     ClientSession& session = is_in_turn ? peer_.ready_sessions.front() : peer_.large_ready_sessions.front();
+    if (std::exchange(previous_session, &session) != &session) CallQueues::prefetch_next_sessions(peer_);
     DetachedCall& call = session.select_next_call();
     if (state_ == State::kInspecting && !is_inspection_method(call.method)) return start_retirement();
+    session.progress_time = now;
     link_->admit_queued_call(session, call, now);
     if (is_in_turn && (count % kCallsPerSessionTurn == 0 || !has_room())) session.ready_hook.unlink();
     CallQueues::update_readiness(session);

@@ -82,12 +82,14 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   }
 
   /// Writes a small call straight into the open block. Returns null if the call must wait in its session's
-  /// queue.
-  [[gnu::always_inline]] const Call* try_submit_call(const NewCall& call) {
+  /// queue. `may_overtake` says whether it may pass the queued calls of the peer.
+  template <class Predicate>
+  [[gnu::always_inline]] const Call* try_submit_call(const NewCall& call, Predicate may_overtake) {
     const ClientSession& session = call.session;
     const Submission& submission = call.submission;
     if (state_ != State::kEstablished || session.usage.slot_count >= session.slot_limit ||
-        !peer_.ready_sessions.empty() || peer_.health.is_down() || !link_->exchange.has_room() ||
+        (!peer_.ready_sessions.empty() && !may_overtake()) || peer_.health.is_down() ||
+        !link_->exchange.has_room() ||
         !link_->exchange.is_small_call(session, submission.method, submission.request.size(),
                                        call.options.metadata.get_bytes().size()) ||
         (session.is_pinned && session.pinned_incarnation != link_->incarnation)) [[unlikely]] {

@@ -143,7 +143,8 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
   const Call* call = nullptr;
   try {
     if (connection != nullptr)
-      call = connection->try_submit_call({session, id, submit_time, submission, options, callback});
+      call = connection->try_submit_call({session, id, submit_time, submission, options, callback},
+                                         [&] { return may_overtake(*connection, session, submission); });
   } catch (const std::bad_alloc&) {
     refuse_call({session, id, submit_time, submission, options, callback}, kAllocationFailed);
     return id;
@@ -154,6 +155,19 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
     connections_.schedule_peer(*session.peer, submit_time);
   }
   return id;
+}
+
+// A call costs the thread two to three times as much if it waits in a long queue, so a thread that queued
+// every call behind a backlog could stay behind for ever (journal/takeover-at-peak.md). A connection with
+// queued calls has room only while it waits for the thread. A closed loop, or a Client's ring, waits by
+// itself.
+[[gnu::noinline]] bool ClientEngine::may_overtake(const ClientConnection& connection,
+                                                  const ClientSession& session,
+                                                  const Submission& submission) const {
+  return queues_.has_backlog() && connection.find_link()->exchange.has_room_to_overtake() &&
+         session.usage.slot_count + session.queued_count < session.slot_limit &&
+         !connections_.is_receiving() && submission.submit_time == TimePoint{} &&
+         submission.stream_role == StreamRole::kNone;
 }
 
 [[gnu::noinline]] void ClientEngine::queue_call(const NewCall& call) {

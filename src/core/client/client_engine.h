@@ -89,6 +89,9 @@ class ClientEngine {
   /// Returns the session that takes a call to `owner`: itself, or a member of its AddressBalancer.
   ClientSession& select_session(ClientSession& owner, const Submission& submission);
   void check_balancers(TimePoint now);
+  /// True if a new call may pass the queued calls of the established `connection`.
+  bool may_overtake(const ClientConnection& connection, const ClientSession& session,
+                    const Submission& submission) const;
   /// The slow part of submit_call.
   void queue_call(const NewCall& call);
   bool expire_calls(TimePoint now);

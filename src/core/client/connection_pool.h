@@ -40,6 +40,7 @@ class ConnectionPool {
   std::size_t get_peer_count() const { return peers_.size(); }
   /// True if `connection` is handling datagrams, after which it is scheduled anyway.
   bool is_receiving(const ClientConnection& connection) const { return &connection == receiving_connection_; }
+  bool is_receiving() const { return receiving_connection_ != nullptr; }
 
   void handle_data(ByteView datagram, const Address& source, TimePoint arrival_time, Duration queue_delay,
                    TimePoint now);

@@ -45,8 +45,14 @@ class ExpiryLimiter {
 
   /// `call` is about to enter the queue of its session.
   void add_call(const Call& call) {
-    if (find_stalled_call(*call.session, call.submit_time) == nullptr) return;
+    if (!is_stalled(*call.session, call.submit_time)) return;
     busy_time_ = std::max(busy_time_, call.submit_time) + get_cost(kTypicalFailureCost, call.submit_time);
+  }
+  /// The first queued call of `session` may have changed.
+  static void record_first_call(ClientSession& session) {
+    const Call& call = (session.queue.empty() ? session.large_queue : session.queue).front();
+    session.progress_time = std::max(session.progress_time, call.submit_time);
+    session.stall_tolerance = get_tolerance(call);
   }
   /// Every call that enters a queue, and every one that leaves it.
   void add_deadline(DetachedCall& call) {
@@ -97,13 +103,12 @@ class ExpiryLimiter {
   }
   /// A queue that moves may still empty in time, so its calls keep half of their timeout.
   static bool may_fail_early(const Call& call, TimePoint now) {
-    return call.deadline - now < now - call.submit_time || find_stalled_call(*call.session, now) != nullptr;
+    return call.deadline - now < now - call.submit_time || is_stalled(*call.session, now);
   }
 
   /// True if `session` must not queue another call at `now`.
   bool is_over_limit(const ClientSession& session, TimePoint now) const {
-    const Call* const call = busy_time_ > now ? find_stalled_call(session, now) : nullptr;
-    return call != nullptr && busy_time_ - now > get_tolerance(*call);
+    return busy_time_ > now && is_stalled(session, now) && busy_time_ - now > session.stall_tolerance;
   }
 
  private:
@@ -128,12 +133,9 @@ class ExpiryLimiter {
   static Duration get_tolerance(const Call& call) {
     return (std::max(call.deadline, call.submit_time) - call.submit_time) / 10;
   }
-  /// Returns the first queued call of `session`, or null if its queue moves: its calls do not expire there.
-  static const Call* find_stalled_call(const ClientSession& session, TimePoint now) {
-    const CallList& queue = session.queue.empty() ? session.large_queue : session.queue;
-    if (queue.empty()) return nullptr;
-    const Call& call = queue.front();
-    return now - std::max(call.submit_time, session.dequeue_time) > get_tolerance(call) ? &call : nullptr;
+  /// The calls of a queue that moves do not expire there.
+  static bool is_stalled(const ClientSession& session, TimePoint now) {
+    return session.queued_count > 0 && now - session.progress_time > session.stall_tolerance;
   }
 
   /// When the thread would be done if it failed each call to a stalled queue at its submission.

@@ -191,8 +191,10 @@ struct alignas(64) ClientSession : SessionBackend {
   // A queued call also touches the next two cache lines, up to `options.max_queued_calls`.
   ReadyHook ready_hook;
   CallList queue;
-  /// When a call last left the queue for a slot while CallQueues::has_backlog held.
-  TimePoint dequeue_time;
+  /// When the session last had a turn, or the submission of the first queued call if that is later.
+  TimePoint progress_time;
+  /// ExpiryLimiter::get_tolerance of that call, which is cold.
+  Duration stall_tolerance{};
   ReadyHook large_ready_hook;
   /// Requests of more than kMaxSmallMessageBytes, by descending priority.
   CallList large_queue;
