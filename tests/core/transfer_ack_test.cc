@@ -48,6 +48,23 @@ TEST_F(TransferAckTest, FlagDelaysNoAnswer) {
   EXPECT_THAT(sender.exchange_frames(make_request(0)), ElementsAre("response a"));
 }
 
+TEST_F(TransferAckTest, PullOfTheSameBatchTakesNoAllowanceOfADeferredCall) {
+  start_nodes();
+  server->get_endpoint().register_method(kCustom, [](ServerCall call) {
+    ServerCall deferred_call = std::move(call);
+    deferred_call.respond(as_bytes(make_payload(4000)));
+  });
+  const auto make_call = [](unsigned sequence, unsigned allowance_bytes) {
+    return make_frame<detail::PushFrame>("a", sequence, 0U, make_parameters(kCustom), 1U, 0U, allowance_bytes,
+                                         0U, 0U);
+  };
+  FrameClient sender(*this);
+  sender.exchange_frames(make_call(0, 0));
+  const std::string pull = make_frame<detail::PullFrame>("", 0U, 0U, 1398U, 2000U);
+  EXPECT_THAT(sender.exchange_frames(pull + make_call(1, 4000)),
+              ::testing::Contains(::testing::EndsWith("-4000")));
+}
+
 // An ack mask covers 64 packets, and the slow server reads several batches of 44 at once.
 TEST_F(TransferAckTest, AcksOfOneReadShareASendAndCoverEveryPacket) {
   const testing::HardwareOptions hardware{.cpu_per_datagram = 500ns, .cpu_per_sent_batch = 100us};

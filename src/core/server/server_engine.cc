@@ -140,9 +140,10 @@ void ServerEngine::finish_batch(const ReceivedBatch& batch, Duration queue_delay
 void ServerEngine::finish_transfer_batch(TimePoint start_time) {
   const bool is_counted = !BulkDelayController::is_below_min_rate(replies_.get_connection()->backlogged_rate);
   // Most of the time of a pull is in a send. Acks may join the next reply, and so may what follows a full
-  // batch to the only client.
+  // batch to the only client. An early PENDING would take the allowance of a call that is about to finish.
   const bool is_pull = context_.writer.get_datagram_count() > 1 && replies_.has_frames();
-  if (is_pull && (!replies_.has_sent_batch() || batch_delay_.count_other_clients() > 0)) {
+  if (is_pull && replies_.get_connection()->side_table.unreported_entries.empty() &&
+      (!replies_.has_sent_batch() || batch_delay_.count_other_clients() > 0)) {
     replies_.end_reply();
     context_.writer.flush_batches();
   }
