@@ -1,4 +1,4 @@
-# Open: slow callbacks end answered calls as `unknown`
+# Slow callbacks end answered calls as `unknown`
 
 **Found by** a model tester, with `crpc-simulate-control overload --seed 6005 --seed 6012`.
 
@@ -14,4 +14,4 @@ that an answer waits behind the callbacks of earlier ones. Loss recovery runs on
 | A call also needs the smoothed lag of the horizon to be sent | 2.2% | 1.1% | It is one more rule, and misses the target. |
 | The same, with twice the lag | 2.2% | 1.2% | |
 
-**Test.** `KnownIssue.SlowCallbacksLeaveFewOutcomesUnknown`, with 11% on one thread.
+**Fixed** later by [shedding for that wait](overload-goodput.md#calls-left-with-less-time-than-they-needed). The test is `OverloadScenario.SlowCallbacksLeaveFewOutcomesUnknown`, which had 11%.

@@ -2,6 +2,7 @@
 
 **Found by** model testers, with `crpc-simulate --replication` and `crpc-simulate-control transfer-load`. The rules are in [the grants for transfers](transfer-grants.md).
 The server limits only connections that were late, for four timeouts, and each call renews the limit while the throughput holds. All figures are from virtual time.
+[A later entry](overload-goodput.md) has the causes and fixes of the starving client, the slow connection and the short responses below. Only the limit that ends too early is still open.
 
 ## Fixed: it never ended
 

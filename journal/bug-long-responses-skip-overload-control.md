@@ -1,4 +1,4 @@
-# Partly open: an overloaded inline method with long responses completed no call
+# An overloaded inline method with long responses completed no call
 
 **Found by** a model tester. 40 clients offered 1,600 calls/s to a handler of 1 ms, with a timeout of 100 ms. With responses of 70,000 bytes about 900 handlers ran per second, and no call succeeded.
 
@@ -19,3 +19,5 @@ In a sweep of 48 such overloads in virtual time (1 to 300 clients, 60 to 400 KB,
 
 **Partly undone.** Counting late pulls [got other clients refused](bug-late-pull-refuses-other-clients.md), so only the first half of the fix remains, and the figures above no longer hold.
 At 4,000 calls/s the goodput is kept. At 1,600 it is 464: `KnownIssue.LongResponsesKeepTheGoodputInAModerateOverload`.
+
+**Fixed** later: [the handlers counted as work of the transfers](overload-goodput.md).

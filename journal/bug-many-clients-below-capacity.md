@@ -30,6 +30,9 @@ A lost HELLO also fails a first call with such a timeout, because it is repeated
 **Failed attempts** in the server, on the test's seed, where 3.7% fail. Refusing no call for overload failed 13.1%, and sparing sparse connections 13.0%. Refusing without a retry time failed 3.8%.
 So the refusals shorten the overload and do not cause it.
 
+**What remains** is 9 failures in 127,000 calls of 12 seeds. Of six traced ones, two had waited 0.75 ms for the batch delay, so their first probe, 1 ms later, came too late. The others lost a datagram,
+and their copy was lost too or met a queue of 0.9 ms. Counting the probe's time from the submission would save the first kind, a third; the test needs a quarter of today's rate to pass on most seeds. Nothing was changed.
+
 **Test.** `KnownIssue.TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity`.
 
 ## Partly fixed: 100,000 connections

@@ -103,6 +103,21 @@ Drops were 2.6 to 3.1% and 1.8 to 2.0%, which includes the start. The tester's s
 
 **Test.** `Incast.DeeperIncastOnASlowLinkTimesNoCallOut`.
 
+## The start, fourth attempt
+
+Real runs still dropped 2.6%, and virtual time 1.5%. The load generator connects before it starts, and the tests did not. A few lossy flows among those first calls begin the server's sample,
+so its total rate was a tenth of the link's, and for 20 ms or more each sender took the link for its own.
+
+| 300 connected senders, virtual time, four seeds | Drops with 8 calls each | Failures in 1 s with 16 |
+|---|---|---|
+| Before | 3,175 | 3,308 |
+| The sample restarts when the rate jumps fourfold | 2,258 | 2 |
+| **In its first eight rounds, a sender with over 10% loss and a queue counts as one of an incast, if its server has 64 clients** | **1,332** | **1** |
+
+The restart broke `SmallCallsAreServedWhenTcpFlowsStart`, and added nothing on real sockets. **Cost:** seed 770006 of `recovery`, a link slowdown beside 80 clients, has 0.26% late failures instead of 0.10%.
+
+**Test.** `Incast.SimultaneousStartOfConnectedClientsTimesNoCallOut`.
+
 ## Limits
 
 With 1,000 senders, whose calls need 77 ms of their 100, a gap may be at most a quarter of the timeout, and equal shares need 47 ms. A large part of those calls failed, and that was not measured again.

@@ -40,4 +40,30 @@ The 2.1% drops of `incast/short` with 12 threads do not show either: the start d
 With four clients of 30 ms handlers, one seed in 20 had 1.4% `unknown` outcomes. A timed-out call restarts its pending time with the answer to its CANCEL, and its outcome follows at once.
 A run of such samples took the mean delay from 30 ms to 0.3 ms, and the flow sent its whole backlog. Without them, the worst of 20 seeds has 0.6%.
 
-**Tests.** `ResponseIncast.*`, `WorkerIncast.*`, `KnownIssue.IncastOfWorkerResponses*` and `LateOutcomes.FewClientsOfSlowHandlersDoNotOverflowAShallowQueue`.
+**Tests.** `ResponseIncast.*`, `WorkerIncast.*` and `LateOutcomes.FewClientsOfSlowHandlersDoNotOverflowAShallowQueue`.
+
+## Second attempt
+
+Means of 3 to 20 seeds. The start is the first 0.3 s. Each row includes the previous ones.
+
+| Change | Calls/s from 0.5 s on | Timeouts at the start |
+|---|---|---|
+| Before | 76,800 | 694 |
+| In an incast, the ack and the outcomes of a connection wait for its other calls, for up to a sixteenth of its datagram interval | 105,000 | 375 |
+| A POLL leaves alone and counts as a datagram. With new requests it had drawn PENDING, and so further outcomes outside the window | 106,000 | 96 |
+| Repeated answers lower the mean rate, by 1.5 times their bytes. With a factor of 1, 9 calls timed out | 106,000 | 0 |
+
+A call that awaits a POLL also shortens the ack gap now, and a cwnd-limited flow gets no answer twice. Alone, the first took 375 timeouts to 336, and the second changed nothing measurable.
+
+**A false verdict of cross traffic.** The peak rate of a link included dropped responses, so later the link's own rate looked halved, and flows took their queue for the floor. One run had 217 such verdicts, and overflowed for 0.6 s.
+An overflow now resets the peak. Having no verdict in an incast at all fails `IncastSucceedsBehindAQueueThatEmptiesDuringRttProbes`.
+
+**What failed.** Charging every POLL ended the timeouts of the start too, but caused 88 in the steady state with bursts, against none. It now applies only in the first eight rounds.
+Correcting the total rate by each sender's own loss rate worked for responses, and timed 26 calls out in an incast of requests.
+
+**The log shares the link.** In `incast/replicated` the primary's entries and the backups' acks pass the bottleneck too. With a filter that lets them bypass it, one run had 87 and 90% goodput
+for responses instead of 73%, and 93% for requests at 250 Mbit/s instead of 87%. That is most of the unexplained loss. The benchmark was not changed.
+
+**Still open: bursts.** In `incast/deferred` the workers share their CPUs with four spinning threads, so outcomes become ready in bursts. With 3 ms between them, a burst exceeds the queue whatever the clients do:
+virtual time gives 80,000 calls/s, as the real runs do. With CPUs of their own, one run had 100,000. The server would have to pace outcomes, which is untried. An overflow also lasts 0.2 s, with 350 timeouts,
+when the bottleneck moves from slow handlers to the link, because a round then includes their 35 ms. The test is `KnownIssue.IncastOfResponsesInBurstsKeepsItsGoodput`.

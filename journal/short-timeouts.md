@@ -17,6 +17,9 @@ With 200 clients and T = 3 ms, the server kept 75% of its peak. A batch holds tw
 
 With all changes of this entry, the real server keeps 86%: 77,500 calls/s against 71,700 for 5dc1139, in two alternating runs. The limit of 150 ms on a retry time is now reached with 1,300 clients per thread instead of 2,500.
 
+**Later runs** on an idle machine gave 73 to 80%. A datagram carries 2.1 calls there and 3.7 at the peak, and refusals take a sixteenth of the time, which by the cost of a batch allows about 81%.
+On a busy machine, two runs each of a thirty-second for refusals, twice the interval's gain, both, and a wait limit of T/4 gave 74 to 78%, against 79% unchanged.
+
 ## Light clients beside a spike
 
 `recovery/short` failed 3.5% of its calls, against 2.5% at 5dc1139. The wait limit had become an eighth of the longest missed timeout, where it had been an eighth of the median time remaining.

@@ -56,6 +56,10 @@ The growth is not dead code. A search for names that are never read found four a
 
 The shorter list of known issues does not show that the pattern has ended. Right after db74b92, five more rows were added, and four of them concern [grants](bug-limits-of-late-connections.md) and [balancing](bug-two-addresses-double-the-slots.md), the two newest mechanisms.
 
+## Deletions that were tried later
+
+Without `TransferBackoff`, 16 tests fail. Without the short samples of an incast's mean rate, 20 calls time out at the start of a deep incast. Without the exemption of an idle link, `IsNotRefusedOnAnIdleLink` fails. All three stay.
+
 ## What could still shrink it
 
 None of these was tried: failover through member sessions alone, which would replace most of `RouteSelector`; one backoff for calls and transfers; and dropping a lower-ranked goal, such as goodput on an overloaded link, together with its rules.
