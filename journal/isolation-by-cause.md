@@ -54,3 +54,23 @@ The pulls keep about 60 to 70% of the thread's rate, so this case can miss the t
 | Flushing small replies before a transfer's batch | The added p99 of two scenarios rose by 90 and 200 us |
 
 Wrong guess: that the link's queue was the main cause. In the row with responses it was 28 us of 577.
+
+## Real sockets
+
+`bench/run isolation/short` on an idle AMD EPYC, at 1% loss. Cells are the small calls' p99 in us alone and beside the transfers, the median (worst) of three runs of 1 s, or of 2 s with 600 callers.
+The first column is from an earlier run on another host.
+
+| Row | Added before | Busy polling | Without |
+|---|---|---|---|
+| 1 Gbit/s, 1 sender of requests | | 96; 287 (307) | 406; 459 (598) |
+| 8 senders on the calls' connections | 711 | 96; 455 (508) | 406; 590 (713) |
+| 8 senders of responses | | 100; 258 (270) | 385; 352 (918) |
+| 2 Gbit/s, 100 callers, 3 senders of responses | 577 | 133; 418 (434) | 332; 549 (590) |
+| 600 callers, 8 senders of requests | 936 | 154; 606 (688) | 336; 713 (942) |
+
+Every median meets the target of 500 us; the worst runs with 600 callers do not. Transfers get 88% of the spare rate or more, except in the fourth row without busy polling: 37%.
+On another host that row had 93%, against 97% before these changes, and the cause is not traced. The p99 of 5 ms that a model tester had measured without busy polling did not recur on the idle host.
+
+**Loopback misses its target of 200 us.** One sender of requests adds 115 to 138 us, eight add 232 to 277, and senders of responses 208 to 478. A call waits there for the batch of 64 KB that the server is working on, which takes up to 50 us on that host,
+and a call that loses a datagram does so several times. Shorter batches would cost the transfers their rate. On a loaded host these rows differed from the previous build by less than their noise in most series, but beside eight senders
+on other connections the median p99 was higher in five of six, by 20 to 290 us. Lowering the minimum batch did not clearly change that.

@@ -63,4 +63,4 @@ A thread that can receive 95 MB/s pulls from 20 servers over 2 ms. Its small cal
 A client's `BulkDelayController` counts only bytes, and spaces no transfers below 250 MB/s. A server's also [counts time](transfer-time-share.md). Charging the client's true cost per datagram, as a constant, confirmed the cause:
 the p50 fell to 2.2 ms. **It was not kept,** because the transfers fell from 92 to 22 MB/s, and a lone transfer still gave 4.7 ms.
 
-**Tests.** `KnownIssue.UploadsAddUnder500MicrosecondsOnHostsWithSlowSends` and `PullsOfASlowClientThreadAddUnderOneMillisecond`.
+**Tests,** which [now pass](isolation-by-cause.md). `Isolation.UploadsAddUnder500MicrosecondsOnHostsWithSlowSends` and `PullsOfASlowClientThreadAddUnderOneMillisecond`.

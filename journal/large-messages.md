@@ -173,3 +173,62 @@ In `sparse`, the kernel is 75 to 79% of the server's profile and 98% of the echo
 The cipher and its key expansion are 7%. Prefetching each connection's retained answers removed the largest other entry
 (`forget_sequences`, 3%), but three client cores cannot saturate the server, so the effect on the rate is not measured. Slowing the
 server with competing processes does not work as a substitute: the ratios varied by 25% between runs.
+
+# Protocol 3
+
+## Problem and bound
+
+Against the release 5dc1139, one call of 64 KB took 17% longer, and 4 MB messages were 3 to 6% slower. The target for 4 MB requests is 1.2 times the release; a
+bare encrypted program reaches 1.3. Below, builds alternate in runs of 0.1 to 0.2 s on the same two vCPUs, and a gain is the median ratio of 7 to 13 rounds. Ratios repeat within about 5%.
+
+A log of every system call's time and size showed that the sender of requests is the limit on a fast host (AMD family 26). After the changes, a batch of 44 datagrams takes it 19 us:
+
+| Part | us |
+|---|---|
+| The send, with page zeroing and loopback's receive path | 7.4 |
+| AES-GCM | 4.4 |
+| Copy and prefetch | 1.7 |
+| Reading the ack | 1.4 |
+| Protocol and event loop | 4 |
+
+The receiver needs 14 us, and 3 more to verify. Without any protocol or ack, the sender would be 1.4 times as fast; removing half of both would give 1.15.
+
+## Kept
+
+| Change | Case | Gain by itself |
+|---|---|---|
+| Prefetch the next batch into the L1 cache. With the hint for L2, the copy still missed, and took up to a quarter of the sender | A microbenchmark with 16 MB of messages | 225 to 160 ns per datagram; nothing alone in the whole program |
+| Prefetch a received datagram only if its batch was postponed | 4 MB requests, with the former | 1.05 |
+| The acks of all batches of one read share a send | 4 MB requests | 1.06 |
+| A message of two batches is divided evenly, so both ends work at once | One call of 64 KB each way | 0.90 of the time |
+| The reply to a server's only client continues after a full batch | 64 KB responses | 0.94 to between 0.95 and 1.02 of the release |
+| Timing a pull sends no PENDING | 4 KB responses of a deferring handler | 0.80 to 1.05 of the release |
+
+The last two regressions had one cause. To [measure a pull's time](transfer-time-share.md), the server ended its reply after each received batch. That sent short batches, and PENDING for calls that were
+about to finish. Those lost their allowances and needed pulls, which did the same to the next batch. The count of fragments per call, 5 instead of 4, gave it away.
+No single cause of the slower 64 KB call was found: its system calls were those of the release.
+
+## Dropped
+
+| Option | Result |
+|---|---|
+| One ack for two batches, with the [flag for delayed acks](isolation-by-cause.md) on a batch's last datagram | 0.95 to 1.01 on both hosts |
+| Two batches per poll; and both options | 0.98 to 1.02; 0.98 to 1.07 |
+| Copy each fragment just before sealing it | 149 against 160 ns in the microbenchmark, or 2% of the sender. The server may free a response before its reply is sealed |
+| Incremental GCM from the message | 163 against 160 ns |
+| Open straight into the message | 126 against 150 ns, on the end that is not the limit |
+
+## Result
+
+**The target is missed.** Ratios to the release; a range spans several series. The fast host also compiled. The slow one was idle, has half the rate, and ran before the last change above.
+
+| Case | Fast host | Slow host |
+|---|---|---|
+| 4 MB requests; at 1% loss | 1.05 to 1.14; 1.06 to 1.09 | 0.98; 1.02 |
+| 4 MB responses; at 1% loss | 1.02 to 1.06; 1.03 | 1.00; 0.94 |
+| 512 KB requests; responses | 0.99; 1.03 | 0.98; 0.97 |
+| 64 KB requests; responses | 1.00; 1.02 | 0.99; 0.95 |
+| 4 KB requests; responses | 0.98; 1.05 | 0.89; 0.93 |
+| Time of one call of 64 KB; of 4 KB | 0.92 to 0.96; 1.03 | 0.88; 1.04 |
+
+The slow host was not profiled.
