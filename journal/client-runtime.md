@@ -262,6 +262,8 @@ No other function has over 3%. The tables above have the attempts on those lines
 ## Calling styles against 5dc1139
 
 Seven alternating runs of `crpc-bench-api` at 8ea48727, on a contended host. One call at a time had 0.90 to 1.08 of the released rate in every style. With 512 calls, callbacks, typed calls and the ring had
-0.76 to 0.94, and awaitables 0.91 to 1.07. With both endpoints on one thread, which repeats within 2%, the difference was 8%, or 16 ns per call. About 5 ns were the constructor of `Call` reading its own bit fields, which 89e22fd2 removed.
+0.76 to 0.94, and awaitables 0.91 to 1.07. With both endpoints on one thread, which repeats within 2%, the difference was 8%, or 16 ns per call. The first suspect was the constructor of `Call`, which read its own bit fields, but 89e22fd2 removed that and the difference stayed.
+Most of it was in the caller: `wait_for_ready` had grown `CallOptions` from 88 to 96 bytes, which GCC clears with `rep stos`. That member now lies in the padding before `metadata`. In 41 rounds, that took the difference from 8.0 to 4.4%.
+
 A single exchange has 12% more instructions and takes about 2% longer. The C API is unchanged, except for [retrying sessions](retries-without-copies.md), which had half of the plain rate.
 Awaitables of raw bytes still have 0.55 to 0.6 of the rate of callbacks.

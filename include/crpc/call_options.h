@@ -31,6 +31,7 @@ class Timeout : public SaturatingDuration {
 /// The value of CallOptions::deadline until the application sets it.
 inline constexpr TimePoint kUnsetDeadline = TimePoint::max() - Duration(1);
 
+// It has 88 bytes. GCC clears a larger temporary with `rep stos`, which slows every call down.
 struct CallOptions {
   /// Counts from submission, so it includes connecting and queueing. The default, 1 s, applies only to a
   /// call without a `deadline`.
@@ -52,13 +53,13 @@ struct CallOptions {
   /// allocates, and makes the client fetch a late response; turn it on for calls that are not idempotent
   /// (journal/api-safety.md).
   bool track_resolution = false;
-  /// A Metadata object, or ServerCall::get_metadata() in a nested call. Session::call copies it.
-  MetadataView metadata{};
   /// While the server is down (Tuning::failure_timeout), the call waits for it until its deadline. Otherwise
   /// it fails at once with Status::kUnavailable and Execution::kNotExecuted. Off by default so that a dead
   /// backend cannot fill the slots of a gateway's callers; turn it on for a call that has nothing better to
   /// do than wait, such as the first one to a server that is starting (journal/failing-peers.md).
   bool wait_for_ready = false;
+  /// A Metadata object, or ServerCall::get_metadata() in a nested call. Session::call copies it.
+  MetadataView metadata{};
 };
 
 namespace detail {

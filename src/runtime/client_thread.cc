@@ -558,7 +558,11 @@ void ClientThread::forward_call(CallRecord& record) {
   if (!record.callback) [[unlikely]]
     return std::destroy_at(&record);
   auto* suffix = reinterpret_cast<std::byte*>(&record + 1);
-  CallOptions options{Duration::max(), record.deadline, record.priority, record.record_timing};
+  CallOptions options;  // GCC would clear it with `rep stos` for a braced list.
+  options.timeout = Duration::max();
+  options.deadline = record.deadline;
+  options.priority = record.priority;
+  options.record_timing = record.record_timing;
   options.wait_for_ready = record.wait_for_ready;
   Buffer storage;
   if (record.has_extension) {

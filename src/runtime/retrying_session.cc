@@ -99,8 +99,8 @@ class RetryingSession final : public AttemptRunner {
     CallOptions options{.timeout = Duration::max(),
                         .deadline = call.deadline,
                         .priority = call.priority,
-                        .metadata = MetadataView(metadata),
-                        .wait_for_ready = call.waits_for_ready};
+                        .wait_for_ready = call.waits_for_ready,
+                        .metadata = MetadataView(metadata)};
     try {
       if (call.extras != nullptr) {
         options.on_resolution = call.extras->on_resolution;

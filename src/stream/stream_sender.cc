@@ -198,8 +198,8 @@ CallAwaitable StreamSender::start_call(const StreamChunk& chunk, Duration timeou
   const bool has_messages = chunk.kind == StreamCallKind::kMessage || chunk.kind == StreamCallKind::kBatch;
   const CallOptions options{.timeout = timeout,
                             .priority = has_messages ? priority_ : Priority::kHigh,
-                            .metadata = metadata,
-                            .wait_for_ready = true};
+                            .wait_for_ready = true,
+                            .metadata = metadata};
   CallAwaitable call = session_.call(method_, chunk.bytes, options, stop_token);
   call.stream_role_ = StreamRole::kControl;
   return call;

@@ -34,7 +34,7 @@ struct AnyInitializer {
 struct BracedOnResolution {
   AnyInitializer<true> timeout, deadline, priority, record_timing;
   AnyInitializer<false> on_resolution;
-  AnyInitializer<true> track_resolution, metadata, wait_for_ready;
+  AnyInitializer<true> track_resolution, wait_for_ready, metadata;
 };
 
 }  // namespace crpc::detail

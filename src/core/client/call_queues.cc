@@ -16,7 +16,9 @@ std::uint32_t count_trailing_bytes(std::size_t request_bytes) {
 }  // namespace
 
 CallExtras* CallQueues::create_extras(const CallOptions& options, RetryHandler* handler) {
-  CallExtras extras{.on_resolution = options.on_resolution, .retry_handler = handler};  // The copy may throw.
+  CallExtras extras;
+  extras.on_resolution = options.on_resolution;  // The copy may throw.
+  extras.retry_handler = handler;
   return new (slabs_.allocate_block(context_.pool, sizeof(CallExtras))) CallExtras(std::move(extras));
 }
 

@@ -78,7 +78,7 @@ class Service {
     });
     server.register_method(kForward, [this](crpc::ServerCall call) -> crpc::Task<> {
       const crpc::CallOptions options{
-          .deadline = call.get_deadline(), .metadata = call.get_metadata(), .wait_for_ready = true};
+          .deadline = call.get_deadline(), .wait_for_ready = true, .metadata = call.get_metadata()};
       const bool uses_client = decode_header(call.request()).call_id % 2 == 0;
       const crpc::Session& peer = uses_client ? peer_ : endpoint_peers_.at(crpc::Endpoint::get_current());
       const crpc::CallResult result = co_await peer.call(kInline, call.request(), options);
