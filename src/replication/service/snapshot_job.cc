@@ -34,15 +34,6 @@ struct SnapshotHeader {
   std::uint64_t version = 1;
 };
 
-/// A failure costs only speed.
-void set_thread_affinity(std::jthread& thread, std::span<const int> cpus) {
-  if (cpus.empty()) return;
-  cpu_set_t cpu_set;
-  CPU_ZERO(&cpu_set);
-  for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
-  pthread_setaffinity_np(thread.native_handle(), sizeof(cpu_set), &cpu_set);
-}
-
 /// Runs one function over the state, which exchanges chunks with the log thread through a short queue.
 class SnapshotJob {
  public:
@@ -72,10 +63,17 @@ class SnapshotJob {
     if (!context_.has_thread) return run();
     try {
       thread_ = crpc::detail::start_thread("crpc-snapshot", run);
-      set_thread_affinity(thread_, context_.cpus);
     } catch (const Error&) {
       report_failure(crpc::detail::describe_current_exception());
     }
+  }
+  /// A failure costs only speed.
+  void set_affinity(std::span<const int> cpus) {
+    if (cpus.empty() || !thread_.joinable()) return;
+    cpu_set_t cpu_set;
+    CPU_ZERO(&cpu_set);
+    for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
+    pthread_setaffinity_np(thread_.native_handle(), sizeof(cpu_set), &cpu_set);
   }
   bool is_finished() const { return is_finished_; }
 
@@ -138,6 +136,7 @@ class StateSource final : public SnapshotSource, private SnapshotWriter {
  public:
   explicit StateSource(SnapshotContext& context) : context_(context), job_(context) {
     job_.start([this] { write_snapshot(); }, context.report_write_failure);
+    job_.set_affinity(context.source_cpus);
   }
 
   std::optional<SnapshotChunk> take_chunk() override { return job_.try_pop_chunk(); }

@@ -15,8 +15,9 @@ struct SnapshotContext {
   ReplicaStatistics& statistics;
   /// Without it, the job runs on the log thread, and holds the whole snapshot in memory.
   bool has_thread;
-  /// Those of the job's thread, which would otherwise inherit the log thread's single one. May be empty.
-  std::span<const int> cpus;
+  /// A source's thread runs on these, if any, because commits wait for the log thread. A sink's inherits the
+  /// CPU of that thread, which is idle meanwhile.
+  std::span<const int> source_cpus;
   /// Requests a turn of the log thread.
   std::function<void()> wake;
   /// A failed read stops the replica. A failed write only stalls the copy until it is abandoned: the state is
