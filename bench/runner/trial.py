@@ -167,6 +167,8 @@ class Trial:
             flags |= self._get_store_flags()
             if configuration.has_disks:
                 flags["data_directory"] = str(self._shard_directory / f"replica-{index}")
+                # The disk's threads are not pinned, and would otherwise preempt one that polls busily.
+                flags["threads"] = max(2, len(cpus) - 1)
         self.servers[index] = self._start_program(configuration, "serve", flags, cpus)
         return self.servers[index]
 
@@ -238,10 +240,10 @@ class Trial:
         environment = self.environment
         arguments = format_flags(
             {
+                "threads": len(cpus),
                 **flags,
                 **self._get_credential_flags(configuration),
                 "accounts": configuration.account_count,
-                "threads": len(cpus),
                 "cpus": format_cpus(cpus),
                 "seed": random.getrandbits(31),
             }

@@ -56,7 +56,7 @@ def measure_disks(benchmark: Benchmark) -> Table:
     loads = list_full_loads(benchmark, DISK_RATE_FRACTION)
     return benchmark.measure_slo(
         "whole runs, with a data directory for each replica under TMPDIR",
-        {rate: replace(load, has_disks=True) for rate, load in loads.items()},
+        {rate: replace(load, has_disks=True, backup_cpu_count=None) for rate, load in loads.items()},
     )
 
 
