@@ -32,11 +32,35 @@ PoolThread::PoolThread(std::shared_ptr<SocketPool> pool, std::size_t thread_inde
 
 bool PoolThread::run_next_socket(TimePoint now, TimePoint busy_start_time) {
   receive_horizon_ = TimePoint::max();
+  const bool has_answered = send_held_answers(now);
   if (continue_round(now, busy_start_time)) return true;
   if (repeat_count_ == kMinRepeatCount && now < round_time_ + kMaxDirectReadDuration)
-    return run_socket(*latest_socket_, now, busy_start_time);
+    return run_socket(*latest_socket_, now, busy_start_time) || has_answered;
   begin_round(now);
-  return continue_round(now, busy_start_time);
+  return continue_round(now, busy_start_time) || has_answered;
+}
+
+// A held call has already waited for one round. It would otherwise wait for a second, and for a needless
+// read.
+bool PoolThread::send_held_answers(TimePoint& now) {
+  bool has_answered = false;
+  for (PooledSocket* socket : home_sockets_) {
+    if (!socket->has_held_answers() || !socket->try_acquire(thread_, now)) continue;
+    running_socket_ = socket;
+    socket->send_answers();
+    running_socket_ = nullptr;
+    now = record_busy_period(*socket, now);
+    release_socket(*socket, now);
+    has_answered = true;
+  }
+  return has_answered;
+}
+
+TimePoint PoolThread::record_busy_period(PooledSocket& socket, TimePoint start_time) const {
+  const TimePoint now = clock_.get_time();
+  socket.get_load().record_busy_period(start_time, now);
+  socket.get_engine().record_busy_time(now - start_time);
+  return now;
 }
 
 bool PoolThread::continue_round(TimePoint now, TimePoint busy_start_time) {
@@ -112,9 +136,7 @@ bool PoolThread::run_socket(PooledSocket& socket, TimePoint now, TimePoint busy_
   const bool has_work = socket.poll_once(now, busy_start_time);
   running_socket_ = nullptr;
   if (has_work) {
-    const TimePoint start_time = std::exchange(now, clock_.get_time());
-    socket.get_load().record_busy_period(start_time, now);
-    socket.get_engine().record_busy_time(now - start_time);
+    now = record_busy_period(socket, now);
     receive_horizon_ = socket.get_receive_horizon();
     if (is_home_socket(socket)) {
       const bool is_repeated = std::exchange(latest_socket_, &socket) == &socket;

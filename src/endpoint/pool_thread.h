@@ -54,6 +54,10 @@ class PoolThread {
   void close_inherited_descriptors();
 
  private:
+  /// Sends the answers of the home sockets' CallHolders, and advances `now`. Returns whether there were any.
+  bool send_held_answers(TimePoint& now);
+  /// Returns the present time, until which `socket` has worked.
+  TimePoint record_busy_period(PooledSocket& socket, TimePoint start_time) const;
   /// Runs the remaining sockets of the round until one has had work, and returns false if none has.
   bool continue_round(TimePoint now, TimePoint busy_start_time);
   void begin_round(TimePoint now);

@@ -77,6 +77,12 @@ bool PooledSocket::poll_once(TimePoint now, TimePoint busy_start_time) {
   return has_work;
 }
 
+void PooledSocket::send_answers() {
+  const ReplyMailbox::PollScope mailbox_scope(&engine_.get_mailbox());
+  engine_.run_pending_work(receiver_.get_horizon());
+  context_.writer.flush_batches();
+}
+
 void PooledSocket::flush_replies() {
   engine_.run_pending_work(receiver_.get_horizon());
   context_.writer.flush_batches();

@@ -36,6 +36,8 @@ class PooledSocket final : private DatagramSink {
   /// Handles received datagrams and other due work, and returns whether there was any. See BatchReceiver for
   /// `busy_start_time`.
   bool poll_once(TimePoint now, TimePoint busy_start_time);
+  /// As poll_once, without reading the socket.
+  void send_answers();
   /// Sends the answers that are ready, and runs no handler.
   void flush_replies();
   void run_posted_tasks();
@@ -44,6 +46,11 @@ class PooledSocket final : private DatagramSink {
   TimePoint get_receive_horizon() const { return receiver_.get_horizon(); }
   SocketLoad& get_load() { return load_; }
 
+  /// Whether a CallHolder has answers to send.
+  bool has_held_answers() {
+    const HeldCalls& calls = engine_.get_held_calls();
+    return signal_->is_raised() && calls.get_holder() != nullptr && calls.get_signal()->is_raised();
+  }
   bool is_held() const { return is_held_.load(); }
   TimePoint get_release_time() const { return release_time_.load(std::memory_order_relaxed); }
   /// Returns when the socket has work, apart from datagrams that its descriptor signals. While it is held,
