@@ -26,6 +26,7 @@ The last two changes work only together: with a smaller target but no minimum ba
 
 `crpc-simulate-control isolation many-callers slow-sends link`, seeds 21 to 44, which were not used for tuning, with nearly the final constants: 82 of 96 scenarios meet all targets instead of 78.
 The mean added p99 of `slow-sends` fell from 473 to 309 to 358 us. **The price:** 18 of its 24 scenarios keep 70% of the spare rate instead of 20, and the worst 15% instead of 30%.
+With the final constants and seeds 601 to 610, 9 of its scenarios meet the target for p99 instead of 6, and 6 that for the rate instead of 9.
 
 ## A slow client
 
@@ -72,5 +73,8 @@ Every median meets the target of 500 us; the worst runs with 600 callers do not.
 On another host that row had 93%, against 97% before these changes, and the cause is not traced. The p99 of 5 ms that a model tester had measured without busy polling did not recur on the idle host.
 
 **Loopback misses its target of 200 us.** One sender of requests adds 115 to 138 us, eight add 232 to 277, and senders of responses 208 to 478. A call waits there for the batch of 64 KB that the server is working on, which takes up to 50 us on that host,
-and a call that loses a datagram does so several times. Shorter batches would cost the transfers their rate. On a loaded host these rows differed from the previous build by less than their noise in most series, but beside eight senders
-on other connections the median p99 was higher in five of six, by 20 to 290 us. Lowering the minimum batch did not clearly change that.
+and a call that loses a datagram does so several times. Shorter batches would cost the transfers their rate.
+
+The minimum batch could at first reach 44 KB. Beside eight senders on loopback, the p99 was then above that of the previous build in five of six series on a loaded host, by 20 to 290 us.
+It is now at most eight datagrams, which changes nothing up to 3 Gbit/s. In nine alternating runs the p99 was then 236 against 256 us beside requests, and 217 against 215 us beside responses.
+The loopback figures above precede that limit.

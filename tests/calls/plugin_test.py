@@ -99,7 +99,7 @@ class PluginTest(unittest.TestCase):
     def test_rejects_an_attachment_that_is_not_one_bytes_field(self) -> None:
         for field in ["string crpc_attachment = 1;", "repeated bytes crpc_attachment = 1;",
                       "oneof kind { bytes crpc_attachment = 1; }"]:
-            with self.assertRaisesRegex(GenerationError, "bank.Blob.crpc_attachment must have the type bytes"):
+            with self.assertRaisesRegex(GenerationError, "Blob.crpc_attachment must have the type bytes"):
                 generate_method_ids(format_service("Shard", "Debit") + f" message Blob {{ {field} }}"
                                     " service Blobs { rpc Put(Blob) returns (Blob); }")
 

@@ -10,6 +10,8 @@ constexpr Duration kMinCollectionDuration = std::chrono::microseconds(20);
 /// The client's batch delay lasts while about one batch in five collects separate calls.
 constexpr int kCollectionReward = 4;
 constexpr int kMaxCollectionScore = 16;
+/// While the window allows it, bulk waits for room for this much, so that GSO batches stay efficient.
+constexpr std::size_t kMinBulkBatchBytes = 44000;
 /// Below this, a second batch costs more than its overlap saves (journal/client-runtime.md).
 constexpr std::size_t kMinSplitBytes = 6000;
 /// The expected losses per burst that are left to retransmission. Each costs a little over a round trip.

@@ -76,8 +76,9 @@ constexpr double kPacingGain = 1.15;
 /// A burst is kBurstTime plus a part of the flow's target, or else a part of the link's.
 constexpr double kBurstTargetFraction = 0.25;
 constexpr double kBurstLinkFraction = 0.125;
-/// The smallest window of a transfer occupies the link for this long.
+/// The smallest window of a transfer occupies the link for this long, or has kEfficientBatchBytes.
 constexpr double kMinBatchTime = 30;
+constexpr double kEfficientBatchBytes = 8 * kDatagramBytes;
 /// A limit that one datagram exhausts, even if it is not full.
 constexpr double kSingleDatagramBytes = 700;
 
@@ -449,10 +450,10 @@ double CongestionController::compute_path_bytes() const {
 void CongestionController::scale_rate(double factor, double max_ack_gap) {
   const double rtt = get_window_time(delay_);
   const double mean_bytes = factor * window_ * rtt / (rtt + ack_gap_);
-  const double min_window = traffic_class_ == TrafficClass::kSmall || is_incast() || is_lossy()
-                                ? kDatagramBytes
-                                : std::clamp<double>(kMinBatchTime * share_.rate / share_.fraction,
-                                                     kDatagramBytes, kMinBulkBatchBytes);
+  const double min_window =
+      traffic_class_ == TrafficClass::kSmall || is_incast() || is_lossy()
+          ? kDatagramBytes
+          : std::clamp(kMinBatchTime * share_.rate / share_.fraction, kDatagramBytes, kEfficientBatchBytes);
   window_ = std::clamp(mean_bytes, min_window, socket_queue_limit_ + path_bytes_);
   // The margin absorbs the rounding error of a factor of 1.
   ack_gap_ = mean_bytes > min_window - 1 ? 0 : std::min(rtt * (min_window / mean_bytes - 1), max_ack_gap);

@@ -9,8 +9,6 @@ namespace crpc::detail {
 
 /// The part of its rate that a flow keeps during an RTT probe.
 inline constexpr double kProbeRateFactor = 0.66;
-/// While the window allows it, bulk waits for room for this much, so that GSO batches stay efficient.
-inline constexpr std::size_t kMinBulkBatchBytes = 44000;
 
 struct SendLimits {
   /// A datagram may leave while fewer bytes than this are in flight. Never zero.
