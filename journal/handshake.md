@@ -154,6 +154,61 @@ With 60 us it fails in the 22nd, where all calls still failed after 44 s.
 **Still open.** The first seconds go to HELLOs. With 80 us per datagram, nearly all calls fail again once 83% are connected, and still do after 40 s, when all are; that was not traced.
 The server's side of an exchange takes 108 us, of which two X25519 operations take 83, so fewer OpenSSL allocations could save a quarter at most. That was not tried.
 
+## Keeping the socket short
+
+The three open bugs of storms had one cause. Counting the datagrams by type in virtual time showed that a backlog of 2 ms makes every new client repeat its HELLO, which triples their load.
+Key exchanges created that backlog. The table has the exchanges in the first 2 s of the scaled storm above, and the length of the burst in which 3,000 HELLOs delay a connected client.
+
+| Change, added to the rows above | Exchanges | Burst |
+|---|---|---|
+| Before | 583 | 45 ms |
+| A repeated HELLO that waits in the queue gets a retry delay. Each WELCOME leaves at once; they had left in eights, which also hid the simulated cost from the server | 472 | 37 ms |
+| Exchanges get a sixteenth of the time during a burst, and no client returns before half of the queue is served | 1,045 | 26 ms, but only 1,147 were connected after 0.8 s |
+| **Chosen:** the retry schedule follows the duration of an exchange instead of their measured rate, and the backlog alone selects the share | 1,051 | 25 ms, and all are connected after 0.55 s |
+
+The last figures precede the threshold of 1 ms and the next paragraph's change. The rate that a burst allows is not the rate after it, so the third row left the server idle. Returning too early costs a client one datagram, and the server under a tenth of an exchange.
+
+Sending each WELCOME at once broke a test with 2,000 clients whose simulated exchanges are free: the send then counted as the exchange, and postponing cost as much as it saved. Its calls failed at 4.2 in 10,000 on 12 seeds, against 0.1.
+The wrong guesses were the first round-trip time, whose correction gave 8.6, and a minimum retry interval, which gave 33. Leaving the 5 us of an answer out of the duration gives 0.
+
+**False verdicts.** With 1,080 clients and 70 us per datagram, the repeated HELLOs alone queue 300 to 500 ms. A client that lost one datagram then heard nothing that counted, although the answers to its earlier HELLOs kept arriving.
+
+| Change, added to the rows above | Seeds with an `unavailable` call |
+|---|---|
+| The changes above | 6 of 40 |
+| A late request for a retry token counts as a busy server's answer, and a repeated WELCOME restarts the timeout | 1 of 100 |
+| That WELCOME also spaces the probes | 1 of 100 |
+| Before the first ack, the timeout grows by twice the handshake's delay | 0 of 81 |
+
+A client whose first HELLOs are all lost behind such a queue hears nothing for `failure_timeout`, and declares the server down. That happened once in 100 seeds, and failed no call.
+
+**The cost of an exchange** is mostly X25519 itself, so the guess that OpenSSL's set-up dominates was wrong. Microseconds on an AMD EPYC of family 26, the best of 20 rounds:
+
+| | OpenSSL 3.0.19 | libsodium 1.0.18 | Nettle 3.8 |
+|---|---|---|---|
+| Key generation | 41 | 30 | 31 |
+| Shared secret | 34, and 6 for its objects | 32 | |
+
+libsodium would save under a fifth for one more dependency. One HMAC context per key derivation instead of two saves about 3% by the profile, which is below the benchmark's noise. Looking attempts up in trees took a tenth of the thread
+with 100,000 clients; they are now in hash tables.
+
+**On real sockets,** 19,000 expired connections of one process each made a call, beside a client with 200 calls/s. One server thread and three client threads ran on a busy machine, and the first two columns are of two runs, or one for 5dc1139.
+
+| | Last of the calls | The connected client's worst call |
+|---|---|---|
+| 5dc1139 | 0.9 s | 491 ms |
+| Before | 4.3 and 4.4 s | 131 and 174 ms |
+| Two intermediate versions of the schedule | 3.1 and 3.4 s | 118 and 157 ms |
+
+The roofline is 19,000 times 100 us for the exchange and about 8 datagrams of 5 us, or 2.7 s. Most of the connected client's wait is now the burst of probes that draw RESETs, as in 5dc1139.
+
+A server with 100,000 connections and 50,000 calls/s was killed and restarted, in single runs. With four threads, 59,000 calls with a timeout of 1 s timed out, against 73,000 before, and under 5% failed from the eighth second on in both.
+Most late failures are the first calls of idle connections, which learn of the restart only then. One thread admits 3,000 connections per second before and after, so a fifth of the calls still fail after 23 s: probes, RESETs and returning HELLOs
+take half of its time. Retry delays beyond the token's lifetime would save about 15%, and are untried.
+
+**Still open.** Once 95% of the scaled storm are connected, their calls take 80% of the thread, and it collapses for good. That needs no handshake: a pause of 100 ms does the same. Each call sends itself, its watermark and at least one probe,
+which is 120% of the thread, and the queue then keeps the probes coming. `NearlySaturatedServerRecoversFromAPause` shows it.
+
 ## The size of a HELLO
 
 No answer may exceed its HELLO. Padding every HELLO to 256 bytes was simplest, and failed twice: it did not cross an IPv6 route with an MTU of 300, and after 300 simultaneous

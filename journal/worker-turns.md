@@ -26,3 +26,24 @@ The machine was too busy to show the gain: the processor time per call varied fr
 
 In four later alternating runs, 32 x 200 reached 1,069 to 1,390 thousand calls/s against 1,103 to 1,701, and 128 x 8 was 12 to 14% slower in each. A profile of the second shape shows the allocations of one batch per connection,
 and more time in waking threads. A pool for the queue's nodes showed no gain within the noise, and was not kept.
+
+## Mixed batches
+
+The cost was structural: a poll with eight connections made eight batches, each with four allocations, and a worker took the mutex for each. Turns matter only behind a backlog. So the calls of one poll share a batch again,
+and the expiry timer splits it by connection once it has waited for 1 ms. Until the queue is next empty, new batches are then made per connection.
+
+Three changes make every deferred call cheaper:
+
+- `take_calls` sorted the answered calls through their pointers, at 23 to 51 ns per call. It now sorts runs of consecutive calls, at under 5 ns.
+- The next call and its side-table entry are prefetched, and so is the next free block. `send_deferred_replies` fell from 24 to 13 ns per call.
+- A queued call refers to its memory charge instead of copying it twice, and an entry without a large message skips the charge.
+
+Cells are the median ratio to 5dc1139 of seven alternating runs of 0.2 s, with 64 B echoes on four CPUs of a busy machine. Single runs differ by a factor of two.
+
+| Handler; connections x calls in flight | Before | Mixed batches and the last change | All changes |
+|---|---|---|---|
+| Four workers; 128 x 8 | 0.87 | 0.92 and 1.00 | 1.05 |
+| Four workers; 32 x 200 | 0.85 | 0.83 and 0.97 | 1.07 |
+| Deferred for 200 us; 33 x 200 | 0.85 | 0.86 and 1.21 | 1.68; the best runs 1.24 |
+
+Withheld responses had no regression left: 1.02 and 0.99 in the two shapes, beside 0.97 and 0.99 for inline calls as the control.
