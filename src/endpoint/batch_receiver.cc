@@ -4,13 +4,9 @@ namespace crpc::detail {
 
 bool BatchReceiver::receive_batches(TimePoint now, TimePoint busy_start_time) {
   context_.fork_detector.exit_if_inherited();  // The datagrams belong to the parent.
-  return handle_batches(transport_.receive_batches(now), now, now, busy_start_time);
-}
-
-bool BatchReceiver::handle_batches(std::span<const ReceivedBatch> batches, TimePoint horizon, TimePoint now,
-                                   TimePoint busy_start_time) {
+  const std::span<const ReceivedBatch> batches = transport_.receive_batches(now);
   bool has_work = !batches.empty();
-  if (!has_work) horizon_ = horizon;
+  if (!has_work) horizon_ = now;
   if (server_ != nullptr && batches.size() > 1) server_->prefetch_connections(batches);
   for (const ReceivedBatch& batch : batches) {
     handle_batch(batch, busy_start_time);

@@ -16,10 +16,6 @@ class BatchReceiver {
   /// Handles a bounded number of batches, and returns whether there were any. The thread has had work without
   /// a pause since `busy_start_time`.
   bool receive_batches(TimePoint now, TimePoint busy_start_time);
-  /// As receive_batches, for `batches` that the caller has got. If there are none, every datagram before
-  /// `horizon` has been passed to this receiver.
-  bool handle_batches(std::span<const ReceivedBatch> batches, TimePoint horizon, TimePoint now,
-                      TimePoint busy_start_time);
   /// Every datagram that arrived before this time has been handled.
   TimePoint get_horizon() const { return horizon_; }
 

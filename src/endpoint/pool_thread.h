@@ -9,10 +9,9 @@
 
 namespace crpc::detail {
 
-/// Decides which socket of a pool one thread runs next. In each round, the thread reads its kernel socket,
-/// and runs those of its home sockets that have work. It also looks at one other thread, and steals the
-/// sockets that have waited clearly longer than its own. Before it blocks, it becomes the substitute for the
-/// sockets of late threads.
+/// Decides which socket of a pool one thread runs next. In each round, the thread runs those of its home
+/// sockets that have work. It also looks at one other thread, and steals the sockets that have waited clearly
+/// longer than its own. Before it blocks, it becomes the substitute for the sockets of late threads.
 class PoolThread {
  public:
   /// `thread` and `clock` outlive this object.
@@ -63,14 +62,14 @@ class PoolThread {
   bool continue_round(TimePoint now, TimePoint busy_start_time);
   void begin_round(TimePoint now);
   void clear_round();
-  /// Makes one of the home sockets of `thread_index` that are in the round read their kernel socket.
-  void select_reader(std::size_t thread_index);
+  void add_to_round(PooledSocket& socket);
+  /// Requires the results of polling `descriptors_`.
   void remove_idle_sockets(TimePoint now);
   /// Shows the other threads that this one keeps up.
   void record_round(TimePoint now);
   /// As ThreadProgress::is_late. It also reports a thread that has become stuck.
   bool check_thread(std::size_t thread_index, TimePoint time, TimePoint now);
-  bool run_socket(PooledSocket& socket, bool is_reader, TimePoint now, TimePoint busy_start_time);
+  bool run_socket(PooledSocket& socket, TimePoint now, TimePoint busy_start_time);
   /// Runs `function` while the thread holds `socket`, which a caller further up may already do. Returns false
   /// if another thread holds it.
   bool try_with_socket(PooledSocket& socket, const std::function<void()>& function);
@@ -85,13 +84,10 @@ class PoolThread {
   ThreadContext& thread_;
   const Clock& clock_;
 
-  /// The sockets of the current round, and the index of the next one. The first `reader_count_` read their
-  /// kernel sockets, which shows which of the others have work.
+  /// The sockets of the current round, and the index of the next one.
   std::vector<PooledSocket*> round_;
   std::size_t next_index_ = 0;
-  std::size_t reader_count_ = 0;
-  bool has_idle_sockets_ = false;
-  /// For block_for: the kernel socket of each thread, or -1.
+  /// Those of `round_`, until remove_idle_sockets.
   std::vector<pollfd> descriptors_;
   TimePoint round_time_;
   /// The home socket that last had work, and how often in a row before that, up to kMinRepeatCount.

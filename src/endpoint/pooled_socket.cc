@@ -6,12 +6,9 @@ namespace crpc::detail {
 
 PooledSocket::PooledSocket(const EndpointOptions& options, Environment&& environment,
                            const std::shared_ptr<ServerGroup>& group, std::size_t socket_index,
-                           std::shared_ptr<SocketSignal> signal, SocketDemultiplexer& demultiplexer,
-                           Statistics& home_statistics)
+                           std::shared_ptr<SocketSignal> signal, Statistics& home_statistics)
     : options_(options),
-      index_(socket_index),
       signal_(std::move(signal)),
-      demultiplexer_(demultiplexer),
       home_statistics_(home_statistics),
       load_(group->get_load(socket_index)),
       transport_(environment.take_transport(options_, statistics_)),
@@ -42,10 +39,9 @@ bool PooledSocket::try_acquire(ThreadContext& thread, TimePoint now) {
 void PooledSocket::release(TimePoint now) {
   engine_.return_leases();
   publish_statistics();
-  deadline_.store(
-      std::min({engine_.get_next_deadline(), transport_->get_next_deadline(), memory_trimmer_.get_trim_time(),
-                demultiplexer_.has_queued_batches(index_) ? TimePoint{} : TimePoint::max()}),
-      std::memory_order_relaxed);
+  deadline_.store(std::min({engine_.get_next_deadline(), transport_->get_next_deadline(),
+                            memory_trimmer_.get_trim_time()}),
+                  std::memory_order_relaxed);
   drain_state_.store(engine_.get_drain_state(), std::memory_order_release);
   release_time_.store(now, std::memory_order_relaxed);
   is_held_.store(false, std::memory_order_release);
@@ -72,19 +68,9 @@ void PooledSocket::run_posted_tasks() {
   for (const Task& task : tasks) task(*this);
 }
 
-bool PooledSocket::receive_batches(TimePoint now, TimePoint busy_start_time, std::size_t thread_index,
-                                   bool is_reader) {
-  if (descriptor_ < 0) return receiver_.receive_batches(now, busy_start_time);
-  context_.fork_detector.exit_if_inherited();  // The datagrams belong to the parent.
-  const auto [batches, horizon] =
-      demultiplexer_.receive_batches({index_, *transport_, statistics_, thread_index, is_reader}, now);
-  return receiver_.handle_batches(batches, horizon, now, busy_start_time);
-}
-
-bool PooledSocket::poll_once(TimePoint now, TimePoint busy_start_time, std::size_t thread_index,
-                             bool is_reader) {
+bool PooledSocket::poll_once(TimePoint now, TimePoint busy_start_time) {
   const ReplyMailbox::PollScope mailbox_scope(&engine_.get_mailbox());
-  bool has_work = receive_batches(now, busy_start_time, thread_index, is_reader);
+  bool has_work = receiver_.receive_batches(now, busy_start_time);
   has_work |= engine_.run_pending_work(receiver_.get_horizon());
   context_.writer.flush_batches();
   memory_trimmer_.record_usage(engine_.get_memory_bytes(), context_.pool, now);

@@ -9,22 +9,20 @@
 #include "endpoint/batch_receiver.h"
 #include "endpoint/environment.h"
 #include "endpoint/memory_trimmer.h"
-#include "endpoint/socket_demultiplexer.h"
+#include "endpoint/socket_signal.h"
 
 namespace crpc::detail {
 
 /// One socket of a multi-threaded server, with its connections. Any thread of the pool can run it, and one at
-/// a time holds it. The members are thread-safe unless they require that. The sockets of one home thread
-/// share a kernel socket.
+/// a time holds it. The members are thread-safe unless they require that.
 class PooledSocket final : private DatagramSink {
  public:
   using Task = std::function<void(PooledSocket&)>;
 
-  /// The socket's gauges are added to `home_statistics`. That and `demultiplexer` outlive it. Throws Error.
+  /// The socket's gauges are added to `home_statistics`, which outlives it. Throws Error.
   PooledSocket(const EndpointOptions& options, Environment&& environment,
                const std::shared_ptr<ServerGroup>& group, std::size_t socket_index,
-               std::shared_ptr<SocketSignal> signal, SocketDemultiplexer& demultiplexer,
-               Statistics& home_statistics);
+               std::shared_ptr<SocketSignal> signal, Statistics& home_statistics);
 
   /// Makes `thread` the holder, and runs the posted tasks. Returns false if another thread holds the socket,
   /// or held it after `now`.
@@ -36,8 +34,8 @@ class PooledSocket final : private DatagramSink {
 
   // These require the socket.
   /// Handles received datagrams and other due work, and returns whether there was any. See BatchReceiver for
-  /// `busy_start_time`, and SocketDemultiplexer::Request for the last two arguments.
-  bool poll_once(TimePoint now, TimePoint busy_start_time, std::size_t thread_index, bool is_reader);
+  /// `busy_start_time`.
+  bool poll_once(TimePoint now, TimePoint busy_start_time);
   /// As poll_once, without reading the socket.
   void send_answers();
   /// Sends the answers that are ready, and runs no handler.
@@ -54,10 +52,6 @@ class PooledSocket final : private DatagramSink {
     return signal_->is_raised() && calls.get_holder() != nullptr && calls.get_signal()->is_raised();
   }
   bool is_held() const { return is_held_.load(); }
-  /// True if the next poll can read the kernel socket. A simulated socket has none, and raises its signal.
-  bool can_read() const {
-    return descriptor_ >= 0 && !is_held() && !demultiplexer_.has_queued_batches(index_);
-  }
   TimePoint get_release_time() const { return release_time_.load(std::memory_order_relaxed); }
   /// Returns when the socket has work, apart from datagrams that its descriptor signals. While it is held,
   /// that is TimePoint::max().
@@ -70,14 +64,11 @@ class PooledSocket final : private DatagramSink {
 
  private:
   void send_batches(std::span<const OutgoingBatch> batches) override;
-  bool receive_batches(TimePoint now, TimePoint busy_start_time, std::size_t thread_index, bool is_reader);
   /// Moves the counters to the holder's statistics, and the changes of the gauges to the home thread's.
   void publish_statistics();
 
   const EndpointOptions options_;
-  const std::size_t index_;
   const std::shared_ptr<SocketSignal> signal_;
-  SocketDemultiplexer& demultiplexer_;
   Statistics& home_statistics_;
   SocketLoad& load_;
   /// What has not been published yet.

@@ -8,7 +8,7 @@ namespace crpc::detail {
 namespace {
 
 /// A blocked handler stalls one socket, and so this fraction of its thread's clients. Each further socket
-/// divides the batches of a read further. journal/thread-pool.md compares other values.
+/// costs a system call per round. journal/thread-pool.md compares other values.
 constexpr std::size_t kSocketsPerThread = 4;
 /// A datagram names its socket in one byte.
 constexpr std::size_t kMaxSocketCount = 256;
@@ -27,21 +27,13 @@ SocketPool::SocketPool(const EndpointOptions& options, std::size_t thread_count,
       log_(complete_options(options).log) {
   const std::size_t socket_count = group_->get_socket_count();
   EndpointOptions socket_options = complete_options(options);
-  std::vector<std::vector<std::shared_ptr<SocketSignal>>> signals(thread_count);
-  for (std::size_t index = 0; index < thread_count; ++index) {
-    while (signals[index].size() < group_->count_home_sockets())
-      signals[index].push_back(std::make_shared<SocketSignal>(wakers_, index));
-    // The kernel also grants twice the requested size.
-    threads_[index].demultiplexer = std::make_unique<SocketDemultiplexer>(
-        index, thread_count, signals[index], 2 * socket_options.tuning.socket_buffer_bytes);
-  }
   for (std::size_t index = 0; index < socket_count; ++index) {
     const std::size_t home_index = group_->get_home_thread(index);
     Thread& home = threads_[home_index];
     socket_options.faults.seed = derive_fault_seed(options.faults.seed, thread_count + index);
-    sockets_.push_back(std::make_unique<PooledSocket>(socket_options, create_environment(index), group_,
-                                                      index, signals[home_index][home.sockets.size()],
-                                                      *home.demultiplexer, *home.statistics));
+    sockets_.push_back(std::make_unique<PooledSocket>(
+        socket_options, create_environment(index), group_, index,
+        std::make_shared<SocketSignal>(wakers_, home_index), *home.statistics));
     home.sockets.push_back(sockets_.back().get());
   }
 }

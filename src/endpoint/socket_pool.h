@@ -57,7 +57,6 @@ class SocketPool {
   struct Thread {
     ThreadProgress progress;
     std::shared_ptr<Statistics> statistics = std::make_shared<Statistics>();
-    std::unique_ptr<SocketDemultiplexer> demultiplexer;
     std::vector<PooledSocket*> sockets;
   };
 

@@ -16,11 +16,10 @@ class SocketSignal {
   SocketSignal(std::shared_ptr<std::vector<Waker>> wakers, std::size_t home_index)
       : wakers_(std::move(wakers)), home_index_(home_index) {}
 
-  /// Call it after the work is published. `running_index` is the calling thread, if that is polling a socket
-  /// of the pool.
-  void raise_signal(std::size_t running_index = kNoThread) {
+  /// Call it after the work is published.
+  void raise_signal() {
     is_raised_.store(true);
-    wake_threads(running_index);
+    wake_threads();
   }
   bool is_raised() const { return is_raised_.load(); }
   /// Work that was published before raise_signal is visible afterwards.
@@ -28,26 +27,26 @@ class SocketSignal {
     if (is_raised()) is_raised_.exchange(false);
   }
 
-  /// Wakes the home thread, unless it is `running_index`, and the substitute.
-  void wake_threads(std::size_t running_index = kNoThread) const {
-    if (home_index_ != running_index) (*wakers_)[home_index_].wake_endpoint();
-    if (const std::size_t index = substitute_index_.load(); index != kNoThread)
+  /// Wakes the home thread and the substitute.
+  void wake_threads() const {
+    (*wakers_)[home_index_].wake_endpoint();
+    if (const std::size_t index = substitute_index_.load(); index != kNoSubstitute)
       (*wakers_)[index].wake_endpoint();
   }
   /// Makes `thread_index` the one thread that blocks on the socket while its home thread is busy. Returns
   /// false if there is another.
   bool set_substitute(std::size_t thread_index) {
-    std::size_t expected_index = kNoThread;
+    std::size_t expected_index = kNoSubstitute;
     return substitute_index_.compare_exchange_strong(expected_index, thread_index);
   }
-  void clear_substitute() { substitute_index_.store(kNoThread); }
+  void clear_substitute() { substitute_index_.store(kNoSubstitute); }
 
  private:
-  static constexpr std::size_t kNoThread = ~std::size_t{0};
+  static constexpr std::size_t kNoSubstitute = ~std::size_t{0};
 
   const std::shared_ptr<std::vector<Waker>> wakers_;
   const std::size_t home_index_;
-  std::atomic<std::size_t> substitute_index_{kNoThread};
+  std::atomic<std::size_t> substitute_index_{kNoSubstitute};
   std::atomic<bool> is_raised_{false};
 };
 

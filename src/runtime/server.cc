@@ -92,7 +92,7 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
   std::shared_ptr<detail::SocketGroup> sockets;
   std::shared_ptr<detail::SocketPool> pool;
   if (options.thread_count > 1) {
-    sockets = std::make_shared<detail::SocketGroup>(options.thread_count);
+    sockets = std::make_shared<detail::SocketGroup>(detail::SocketPool::count_sockets(options.thread_count));
     pool = std::make_shared<detail::SocketPool>(
         make_thread_options(0), options.thread_count, detail::fill_from_system_entropy,
         [&](std::size_t /*socket_index*/) { return detail::Environment{.sockets = sockets}; });

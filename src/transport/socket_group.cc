@@ -32,7 +32,7 @@ std::shared_ptr<const UdpSocket> SocketGroup::open_socket(const EndpointOptions&
     bind_sockets(options, api);
     attach_steering_program(options, api);
   }
-  return {shared_from_this(), &sockets_[next_index_++ % socket_count_]};
+  return {shared_from_this(), &sockets_.at(next_index_++)};
 }
 
 void SocketGroup::bind_sockets(const EndpointOptions& options, SocketApi& api) {

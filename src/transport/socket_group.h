@@ -17,8 +17,8 @@ class SocketGroup : public std::enable_shared_from_this<SocketGroup> {
  public:
   explicit SocketGroup(std::size_t socket_count) : socket_count_(socket_count) {}
 
-  /// Returns the socket with the next index, modulo the socket count. The first call binds all of them to
-  /// `options.listen`. The result keeps the group alive. Throws Error.
+  /// Returns the socket with the next index. The first call binds all of them to `options.listen`. The result
+  /// keeps the group alive. Throws Error.
   std::shared_ptr<const UdpSocket> open_socket(const EndpointOptions& options, SocketApi& api);
   /// Requires an open socket.
   std::shared_ptr<const UdpSocket> get_first_socket() { return {shared_from_this(), &sockets_.front()}; }
