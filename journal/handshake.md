@@ -192,15 +192,16 @@ A client whose first HELLOs are all lost behind such a queue hears nothing for `
 libsodium would save under a fifth for one more dependency. One HMAC context per key derivation instead of two saves about 3% by the profile, which is below the benchmark's noise. Looking attempts up in trees took a tenth of the thread
 with 100,000 clients; they are now in hash tables.
 
-**On real sockets,** 19,000 expired connections of one process each made a call, beside a client with 200 calls/s. One server thread and three client threads ran on a busy machine, and the first two columns are of two runs, or one for 5dc1139.
+**On real sockets,** 19,000 expired connections of one process each made a call to a server with one thread, beside a client with 200 calls/s.
 
-| | Last of the calls | The connected client's worst call |
-|---|---|---|
-| 5dc1139 | 0.9 s | 491 ms |
-| Before | 4.3 and 4.4 s | 131 and 174 ms |
-| Two intermediate versions of the schedule | 3.1 and 3.4 s | 118 and 157 ms |
+| | Machine | Runs | Last of the calls | The connected client's worst call |
+|---|---|---|---|---|
+| Before | Busy, family 26 | 2 | 4.3 and 4.4 s | 131 and 174 ms |
+| Two intermediate versions | The same | 1 each | 3.1 and 3.4 s | 118 and 157 ms |
+| 5dc1139 | Idle, family 25 | 3 | 0.9 to 1.0 s | 436 to 537 ms |
+| Now | The same | 3 | 3.0, 3.1 and 4.1 s | 35, 40 and 122 ms |
 
-The roofline is 19,000 times 100 us for the exchange and about 8 datagrams of 5 us, or 2.7 s. Most of the connected client's wait is now the burst of probes that draw RESETs, as in 5dc1139.
+The roofline is 19,000 times 100 us for the exchange and about 8 datagrams of 5 us, or 2.7 s.
 
 A server with 100,000 connections and 50,000 calls/s was killed and restarted, in single runs. With four threads, 59,000 calls with a timeout of 1 s timed out, against 73,000 before, and under 5% failed from the eighth second on in both.
 Most late failures are the first calls of idle connections, which learn of the restart only then. One thread admits 3,000 connections per second before and after, so a fifth of the calls still fail after 23 s: probes, RESETs and returning HELLOs
