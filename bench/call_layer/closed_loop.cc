@@ -216,7 +216,7 @@ class ClosedLoop {
   }
 
   crpc::Task<> await_calls_with_attachments(crpc::Session session) {
-    const AccountClient stub(std::move(session));
+    const SharedAccountClient stub(std::move(session));
     crpc::WithAttachment request(SharedDebit(), workload_.request_buffer);
     for (bool continues = true; continues;) {
       const RawDebit debit = Workload::make_debit(++sequence_);
@@ -254,6 +254,7 @@ bool run_benchmark(const Settings& settings) {
        .service_name = crpc::ServiceName::make_unnamed()});
   server.register_method(kRawMethod, [&workload](crpc::ServerCall call) { workload.handle_raw_call(call); });
   AccountService::register_methods(server, workload);
+  SharedAccountService::register_methods(server, workload);
   server.start();
 
   crpc::Client client({.credentials = key, .cpus = {settings.cpus.front()}, .tuning = kTuning});

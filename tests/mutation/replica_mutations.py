@@ -66,5 +66,6 @@ REPLICA_MUTATIONS = [
     expect_test_failure("entries-are-transfers", "AShardKeepsItsRateWhenThePathToItsBackupsGetsSlower",
                         "message.size() <= kMaxFragmentedBytes", "message.size() <= kFragmentBytes"),
     expect_test_failure("log-port-without-token", "ALogPortRequiresAReplicasKeyAndItsToken",
-                        "token != log_thread_.get_log_port().token", "token == 0"),
+                        "log_thread_.get_log_port().token",
+                        "FieldReader(call.request()).read_value<FragmentHeader>().token"),
 ]

@@ -14,7 +14,7 @@ constexpr std::size_t kFullBatchBytes = std::size_t{32} << 10;
 constexpr int kBacklogFactor = 4;
 constexpr std::size_t kMaxFreeBatches = 64;
 constexpr std::size_t kExpectedResultBytes = 16;
-constexpr std::size_t kMaxPrefetchedBytes = 1024;
+constexpr std::size_t kMaxPrefetchedResultBytes = 1024;
 /// The rest of the ring is for the reserved methods, which overload must not shed.
 constexpr std::uint64_t kMaxOperationBatches = BatchRing::kCapacity / 2;
 
@@ -257,7 +257,8 @@ void CallQueue::send_answers() {
 }
 
 void CallQueue::answer_batch(const SocketBatch& batch) {
-  crpc::detail::prefetch_for_read(batch.results.data(), std::min(batch.results.size(), kMaxPrefetchedBytes));
+  crpc::detail::prefetch_for_read(batch.results.data(),
+                                  std::min(batch.results.size(), kMaxPrefetchedResultBytes));
   current_batch_ = &batch;
   socket_.set_stage_times(batch.stage_times);
   FieldReader record_results(batch.results.get_view());
