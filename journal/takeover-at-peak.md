@@ -1,0 +1,61 @@
+# Takeovers and rebuilds at peak load
+
+**Goal.** At 5M calls/s, a gap of 100 ms without a failed call, and a p99 that is back within 1 s. A replica that restarts copies at 500 MB/s while p99 at most doubles.
+
+**Roofline.** A gap of 80 ms leaves 400,000 calls. Draining them in the remaining 0.9 s needs a capacity of 5.45M calls/s in every stage, while part of the calls take the client's queued path.
+
+## Where it stood
+
+32 vCPUs of an AMD EPYC without VAES, on a quiet host, at ebb69ed, one run of 4 s per cell. All three replicas had 12 threads on 16 shared vCPUs.
+
+| Offered | Kill: gap, failed | Handover: gap, failed | Rate while the backlog drained |
+|---|---|---|---|
+| 3M calls/s | 81 ms, none | 14 ms, none | 4.5 to 4.9M |
+| 4M | 84 to 86 ms; none, 0.01% and 0.24% in three runs, the last two with tracing or `perf` | 25 ms, none | 5.0 to 5.3M |
+| 5M | 90 ms, 5.2% | 14 ms, 3.4% | 5.1 to 6.0M |
+
+At 5M the load was already behind before the fault, from its first windows. During a drain the generator's threads were full, and nearly all connections waited for their thread, not for their window.
+The primary's endpoint threads were on a CPU for 97% of the time, so the earlier finding that they are half idle holds only once the generator has collapsed.
+
+## The client's queued path
+
+One generator thread with 46 connections and 7,682 sessions calls an unreplicated server, which pauses for 80 ms. It holds 1.5M calls/s before the pause. Afterwards it made 0.5 to 0.9M, and so never recovered,
+even from 0.9M calls/s: every new call queued behind the backlog, and paid for cache and TLB misses on its record, its neighbours and its session. The machine was busy, so these are directions.
+
+| Change | By itself |
+|---|---|
+| The expiry limiter reads two fields of the session instead of its first queued call | `check_admission` fell from 19 to 21% of the thread to 10%, together with a new layout of the session. The rate did not clearly change. |
+| Prefetch the first calls of the next ready sessions | 0.55 to 0.69M and 0.70 to 0.76M calls/s in two pairs |
+| **New calls pass the backlog** | At 0.9M calls/s, p99 was back within 0.2 s in two of two runs, against 0.9 s and never. At 1.2M, with the other changes, within 0.7 and 0.9 s, against never. |
+| Huge pages for the queued calls | Not used: [their faults](backlog-memory.md) cost 17 us per 4 KB on these hosts. |
+
+With all three, in three alternating runs each: at 0.9M calls/s, the old client never recovered and the new one always did, within 0.3 to 0.4 s. At 1.2M the new one recovered once, and otherwise made 0.8 to 1.2M calls/s, against 0.4 to 1.1M.
+
+**When a call may pass.** A connection with queued calls has room for another only while it waits for the thread, because its turn fills that room. So a full link or server keeps the order, without a further signal.
+A time limit, after which the order returns, was rejected: it returns exactly when the thread cannot afford it. A closed loop would recirculate its calls and starve the queued ones, so calls from callbacks
+do not pass, and the queue keeps an eighth of each batch. The price is that the backlog's own calls wait longer than the gap.
+
+## The benchmark's layout
+
+With shared CPUs, a backup's threads and a restarting process took time from the primary's log thread, which separate machines do not. A backup now has two vCPUs, and the runner moves it to the primary's when it logs its
+takeover, which the gap includes. `takeover/shared-cpus` is the earlier layout.
+
+## A gap, by stage
+
+With 300 connections on 16 vCPUs of a busy machine, in ms after the new primary has read its record: it serves at 2, the clients know it at 3 (median), have a new connection at 13, have opened that at 16, and have resolved
+their calls at 20. Before that, a kill costs the election timeout and 2 to 5 ms in the store. So a handover's gap is mostly key exchanges, 46 per generator thread and 60 per server thread. Ephemeral keys that an idle backup computes in advance would save up to half of
+the server's part, and are untried.
+
+## Rebuilds
+
+| Change | Result |
+|---|---|
+| The source sends from a server thread, and its snapshot thread leaves the log thread's CPU | See below |
+| The recipient's snapshot thread also leaves it | Worse or equal: that log thread is idle, and the server thread receives. Withdrawn. |
+| A window of 8 chunks instead of 4 | 398 and 480 MB/s against 514 and 468. The first chunk arrives 10 ms later, after page faults. |
+
+At 1.2M calls/s on a busy machine, five alternating runs each, the medians were 416 MB/s with a p99 factor of 1.42 before, 393 and 1.26 with both threads moved, and 445 and 1.21 as chosen. Runs ranged from 274 to 539 MB/s, so **no gain is shown**.
+The change stays because every commit waits for the source's log thread during a rebuild.
+
+Of about 150 ms for 80 MB, the chunks take 100 to 115. The rest is fixed: 2 to 25 ms until the primary notices the process, 10 to 15 until the first chunk, and 20 until it is a member. The recipient gets no entries during the copy,
+so under a high load it then has to fetch what has accumulated, which took 120 to 170 ms at 2M calls/s on a contended host. Sending those entries during the copy is untried.
