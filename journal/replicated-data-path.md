@@ -82,6 +82,109 @@ Shorter operation headers, and completion records that refer to the entry instea
 **Copies.** The source filled 24 chunks, with page faults, before its log thread sent the first. With a window of 4 chunks and a queue of 2, the first arrives after 41 to 46 ms instead of 77 to 81 with a window of 16. At 2M calls/s, a replica with 80 MB is a member after
 373 and 407 ms instead of 536 and 639. That is about 200 MB/s, so the target of 500 is missed: the chunks themselves moved at about 290 MB/s, for a reason that was not profiled. On a busy Intel host at 0.6M calls/s it took 122 to 240 ms instead of 171 to 195.
 
+## The latency of a call, by stage
+
+**A shard now holds 5M calls/s at about twice the p99 of the released unreplicated server. The target of 1.5 times is missed, and 10M calls/s was not reached.**
+
+Temporary histograms timed each stage of the load of `replicated/full`, in runs of 2 s with variants switched in one binary. The hosts had 32 vCPUs of an AMD EPYC of family 25, without VAES, and
+their speed drifted by about a third within minutes. A cell such as 142/479 is the mean and the p99, in us. Tables do not compare with each other.
+
+### The commit
+
+At first the commit took 1,094/4,522 us at 3M calls/s, and about as long without loss. The guesses had been loss recovery, the interval between entries and a full log thread. The cause was in the backups:
+an entry woke an endpoint thread, that woke the log thread, and the acknowledgement woke the endpoint thread again, as a deferred reply. Waking the backups also took 13% of the primary's log thread.
+
+| Option | Result |
+|---|---|
+| Store and acknowledge on the endpoint thread, under a lock | Not built. Two threads are then busy, so a backup that spins needs 1.3 cores. |
+| Run the whole turn on the endpoint thread | Not built. `apply_command` would leave the log thread. |
+| Steer the primary's connection to a socket of the log thread, on the main port | Not built. The handshake and the pool would need to know of replicas. |
+| **The log thread listens on a port of its own** | Chosen. It answers inline, and applies afterwards. The main port remains the fallback, so no firewall rule changes. |
+
+| Change, by itself | Host and load | Without it | With it |
+|---|---|---|---|
+| The log port: commit; cores of a backup | Family 26, shared with builds; 2M on 5 threads; one run | 114/442; 0.98 | 74/459; 0.56 |
+| The backup spins: commit; calls/s | vCPUs waited for 233 s in 71 s; 3M; one run | 2,850/27,263; 0.69M | 205/1,999; 3.00M |
+| An entry every 50 us, not 100 us plus the time to apply: wait for the entry; commit | The same | 148/1,933; 205/1,999 | 54/778; 183/1,008 |
+| Answers go ahead of a thread's round: commit to answer; p50; p99 | Quiet; 5M; three pairs | 436, 188, 202; 1,999, 1,327, 1,327; 7,733, 2,818, 2,818 | 145, 66, 62; 1,917, 1,196, 1,196; 8,389, 2,785, 2,392 |
+
+A backup earns its spinning as a server does, with 1 us per command. So it takes a whole core at these rates, and blocks when the load is light. On a quiet host, intervals of 50 and 100 us could not be told apart.
+Three small changes came with the interval, and are not measured: a prefetch of a batch's results, fewer reads of the rings for the backlog, and an inlined decoder in the ledger.
+
+### What is left, and the roofline
+
+| Means at 5M calls/s, in the two quieter rounds | Unreplicated, 12 threads | Shard, 10 endpoint threads |
+|---|---|---|
+| Batch delay that the server asks for | 619, 738 | 1,316, 1,245 |
+| Wait in the socket | 62, 82 | 184, 190 |
+| Wait for the entry | | about 33 |
+| Commit | | 89, 118 |
+| Commit to answer | | 62, 66 |
+| Round trip | 100, 123 | 409, 447 |
+| PTO | 289, 364 | 1,014, 1,141 |
+| p99 | 1,196, 1,475 | 2,392, 2,785 |
+| p99 of 5dc1139, and of the trial | 1,130, 1,245 | 976, 1,016 |
+
+**The bottleneck is now the endpoint threads, not the log.** Replication itself adds about 0.2 ms. The batch delay grows by 0.6 ms, because it is inversely proportional to the time that the calls leave for exchanges.
+The shard has 10 such threads instead of 12, and on 3 threads each, it made 224,000 exchanges/s against 277,000. Holding and resuming a call take about 8% of such a thread, the kernel 41% and the cipher 16%.
+The trial is the roofline, at 0.4 times our p99. It has no chunks, deadlines or congestion control. Its one log thread was busy for 48 to 63% of the time, and its backups for 20 to 28%.
+
+Our log thread applies a call in 72 to 100 ns, and sending takes about 35% of a thread more, so one thread for both is nearly full at 5M. Its profile is flat: the cipher 10%, prefetching accounts 8%, copies 6%, completion records 7%,
+the state machine 8%, and passing batches 8%.
+
+### The sender thread stays
+
+| | Without it | With it |
+|---|---|---|
+| Closed loop of 16 B commands on 8 endpoint threads, one run | 9.1M calls/s | 13.2M |
+| The same with whole requests of 270 B | 0.65M | 0.99M |
+| Commit at 5M | 251/1,229 | 142/479 |
+| p99 at 5M in ms, with two sockets per thread, as the host became faster | 696 with failures, 2.33, 1.67 | 14, 3.41, 2.26 |
+| On another host, before answers went first | 4.26, 3.11 | 2.75, 3.74 |
+
+It takes the CPU of an endpoint thread, which costs up to half as much p99 again while one thread could do both jobs. It raises the capacity of the log by half, and the shard did not collapse with it. The best single run, without it,
+had 1.48 times the release's p99. Sending from an endpoint thread, and only while the log thread is full, might get both gains; it is not built.
+
+### Stalls and oversubscribed hosts
+
+Two things made a shard degrade more than one server. Each wake-up of a backup's vCPU waited for the host, as the table above shows. And a stall of the log thread turned every held call into a deferred one after 5 ms,
+which costs both ends more. A socket with over 64 held calls now waits for 50 ms. With 2M calls/s on 4 threads, and injected stalls of 15 ms, in one run each:
+
+| Stall | Deferred after 5 ms | After 40 ms |
+|---|---|---|
+| Every 200 ms | p99 22 ms | 18 ms |
+| Every 60 ms | 1.72M calls/s, p99 797 ms, failures | 2.00M, 20 ms |
+
+No thread can stand in for a descheduled log thread, so its stalls still delay every call.
+
+### What gained nothing
+
+| Attempt | Result |
+|---|---|
+| One socket per thread instead of four | A batch delay of 0.67 to 1.0 times, but without stealing p99 was 1.3 to 2.3 times higher. |
+| Two sockets | Up to 27% less batch delay alone, and no consistent gain once answers went first. |
+| A target queue of a sixth or a sixteenth of the batch delay | Each won and lost. |
+| A PTO of the round trip plus three variations | A lower p99 in three rounds of three, by 17 to 45%, but within the host's drift, and with 1.6 times the probes or more. It affects every connection, so it needs the checks of congestion control. |
+| Batches of 256 calls instead of 64 | No change. |
+| A minimum window for the connection to a backup | A wrong guess: that window was 160 to 800 KB, and not the limit. |
+| Operation headers of 4 bytes instead of 8 | Built and not measured. 11% fewer bytes would save about 2% of the log thread, which these hosts cannot show, and change the stored format. |
+| More spinning credit for each request of a peer | The same latency for one idle call. |
+
+### Variants
+
+| Variant | Result | Target |
+|---|---|---|
+| Data directories, 4M calls/s | No failure in 2 s, with two sockets per thread. p99 3.0 ms on tmpfs, and 6.8 ms on a disk with commits of 1.7 ms | 80% of the rate: held. Disk threads need a CPU that no thread polls on |
+| Generated stubs, small messages | 5.0M against 9.1M calls/s without the sender thread, and 5.2M against 13.2M with it | 50%: missed with the sender thread. Parsing and serializing run on the log thread |
+| Whole requests of 270 B | 0.99M against 6.7M with Prepare and Respond | Reported. Each byte is copied five times on its way to a backup |
+| 1 ms between replicas, 5M calls/s | p99 5.5 ms against 2.8, before answers went first | Up by 2 ms: missed. The commit takes 1.5 ms. The likely cause: with about 100 datagrams in flight to each backup, both often wait for a retransmission |
+| One idle call | 26 to 30 us against 10 to 13 on family 26; 44 to 92 against 12 to 14 on family 25, where the backups block | 3 times: met on the first only |
+
+An open loop of 2.5M whole requests per second exceeds the capacity of those hosts. It kept 0.98M with the sender thread. Without it, it kept 0.33M and had one takeover, whose cause was not traced.
+Admission counts only the time to apply, and not the time to send.
+
+At 8M calls/s the load generator was the limit on these hosts, for the unreplicated server too.
+
 ## Overload
 
 A simulation gave each command 20 or 100 us, and offered 2 to 10 times the capacity for 2 s, with timeouts of 20 ms to 1 s. Cells are the range of five cases.
