@@ -79,3 +79,8 @@ for 10,000 calls/s, and four take 0.43 to 0.46. That was not built, because anot
 | Report to the link meter every 500 us instead of 100 | 0.994 to 1.004 |
 | Flush replies after 40 us instead of 10 | 0.995 to 1.001 |
 | Huge pages for the heap, in separate runs | 0.96 to 1.01; median 0.99 |
+
+## Against 5dc1139
+
+`sparse/saturated` has 1.02 times the rate of 5dc1139, and 0.99 with loss, in four alternating runs of 1 s on a busy machine. An earlier deficit of 3 to 6% was confined to the first second after all clients start.
+In that second, p99 is still 90 ms against 52 ms without loss. That fits the slow mode above, which was not confirmed by switching overtaking off.

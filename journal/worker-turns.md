@@ -47,3 +47,5 @@ Cells are the median ratio to 5dc1139 of seven alternating runs of 0.2 s, with 6
 | Deferred for 200 us; 33 x 200 | 0.85 | 0.86 and 1.21 | 1.68; the best runs 1.24 |
 
 Withheld responses had no regression left: 1.02 and 0.99 in the two shapes, beside 0.97 and 0.99 for inline calls as the control.
+
+Nine later pairs gave 1.03 and 1.02 for the workers, and 1.05 and 1.09 for deferred calls, beside 1.03 and 1.04 for inline calls. Withheld responses had 0.96 and 0.95 there, and 1.02 and 0.98 in 15 further pairs.
