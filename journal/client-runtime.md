@@ -255,6 +255,9 @@ On a host at 0.6 of that speed, the exchanges alone take 670 us.
 |---|---|
 | One sixth of it, on a busy host with fast cores; single runs of 1 to 1.5 s | p99 0.75 to 0.88 ms at 550k to 600k calls/s in four of five runs, and 0.96 to 2.4 ms at 700k. Saturated: 0.75M to 1.04M |
 | All of it, on an idle, slow host; three runs of 10 s at 8ea48727 | **Missed:** saturated at 2.99M calls/s, and 2.78M with retrying sessions. 5dc1139 is equal: 3.07M against 3.06M in runs of 3 s |
+| The same on another slow host, at d18cd102; three runs of 4 s | **Missed:** 3.10M, and 2.83M with retrying sessions |
+| There, in three runs of 2 s: one producer and seven endpoint threads | Saturated at 3.18M to 3.25M |
+| There: 2.5M calls/s on eight cores; 3.3M on twelve | No failed call, but a p99 of 1.4 to 1.8 ms; 1.3 to 1.4 ms. So that host misses the SLO with twelve cores too |
 
 At 700k calls/s the kernel has 53% of the thread's time, which on loopback includes the servers' receive path and their wake-up. The cipher has 8%, and reading the producers' cache lines about 10%.
 No other function has over 3%. The tables above have the attempts on those lines, and [socket options](socket-api.md) gain a few percent, so nothing was changed.

@@ -106,7 +106,8 @@ A server's memory per session does not depend on the slots. With 1% loss, five s
 | As a bound: every allocation of both sides comes from a free list, also those of libprotobuf | 1.06 with 256 B, 1.01 with 16 B, in 21 pairs | No. A third of them are the library's |
 
 **Against 5dc1139,** stubs with 512 calls reach 2.18 times the rate with 256 B and 2.37 with 16 B (seven runs on an idle, slow host at 8ea48727; worst runs 885k and 422k with 256 B).
-At 8a2c98d5 on a faster, busy host it is 2.0 and 2.5, in 21 pairs.
+At 8a2c98d5 on a faster, busy host it is 2.0 and 2.5, in 21 pairs. At d18cd102 on another idle host it is 1.97 (1.49M, worst 1.36M, against 755k) and 2.51, in nine runs.
+So with 256 B the target of twice the rate is only just reached, and not on every host.
 
 The profile is flat: of each side's time, the kernel has about 20%, the cipher 10%, and libc and libprotobuf 20 to 25%.
 Raw callbacks gained more, so stubs now have 0.54 to 0.67 of their rate, and the scenario's limit of 0.7 is missed. So is its check that more calls are no slower: 4,096 coroutine frames do not fit the cache.

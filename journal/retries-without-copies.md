@@ -39,6 +39,7 @@ AMD EPYC virtual machines. Ratios to a plain session, from medians of three to f
 | The same, after the plain path had reached 2.2M | 0.71 | |
 | Both cache lines of the wrapper are prefetched with the call's session | 0.90 | |
 | On an idle, slower host, at 8ea48727 | 0.93 | 1.02 |
+| On another, at d18cd102 | 0.90 | 0.90 |
 
 Wrong guess: that the second line, which only a counter is in, would be hidden by out-of-order execution. With 12,525 sessions the two misses cost 185 ns.
 
@@ -55,7 +56,8 @@ Through a `Client`'s ring, one saturated thread to 400 servers had 0.85 to 0.88 
 ## Sharded sessions
 
 They were plain sessions already: their resolver takes over only failed calls. In profiles of a saturated client core, the resolver has under 3 ns per call, and the kernel 10 to 35 ns more than for a plain server.
-`client/sharded` had 0.78 of the plain rate on an idle, slow host in five runs, and 0.73, 0.91, 0.95 and 1.13 in single pairs on a busy one.
+`client/sharded` **misses** the target of 0.85: it had 0.78 and 0.70 of the plain rate on two idle hosts with ten server threads, in five runs each.
+Those runs were not profiled, so the cause is open. The profiles are from a busy host with fewer server threads, where single pairs gave 0.73, 0.91, 0.95 and 1.13.
 
 ## An idempotent call whose server stays down
 
