@@ -15,7 +15,7 @@ The same intervals were the untraced reason why transfers [moved at 10 MB/s](bug
 | Without the handlers' time | 966 (930) | 903 (842) | 974 (928) |
 | With all changes of this entry | 971 (918) | 883 (822) | 981 (970) |
 
-With 300 KB, the transfers' share of 250 MB/s is the limit: it carries 833 calls/s. The test's 850 holds on its own seed, and on 16 of 20 others.
+With 300 KB, the transfers' share of 250 MB/s is the limit: it carries 833 calls/s. The test's 850 holds on its own seed, and on 16 of 20 others. Not counting the wait behind those handlers gave 917 calls/s, but still 834 at worst of 24 seeds, and was not kept.
 
 ## Admission followed its own refusals down
 
