@@ -210,6 +210,9 @@ take half of its time. Retry delays beyond the token's lifetime would save about
 **Still open.** Once 95% of the scaled storm are connected, their calls take 80% of the thread, and it collapses for good. That needs no handshake: a pause of 100 ms does the same. Each call sends itself, its watermark and at least one probe,
 which is 120% of the thread, and the queue then keeps the probes coming. `NearlySaturatedServerRecoversFromAPause` shows it.
 
+A model reviewer found two more remainders. If the scaled storm starts with a restart of the server instead of new sessions, it completes 61 exchanges per second, the sixteenth that a backlog leaves
+(`KeyExchangesGetHalfOfTheTimeOfARestartedServer`). And a call was `unavailable` on one of the seeds 7001 to 7060 (`HealthyServerIsDeclaredDownOnNoFurtherSeed`). Neither was traced.
+
 ## The size of a HELLO
 
 No answer may exceed its HELLO. Padding every HELLO to 256 bytes was simplest, and failed twice: it did not cross an IPv6 route with an MTU of 300, and after 300 simultaneous

@@ -28,6 +28,8 @@ The last two changes work only together: with a smaller target but no minimum ba
 The mean added p99 of `slow-sends` fell from 473 to 309 to 358 us. **The price:** 18 of its 24 scenarios keep 70% of the spare rate instead of 20, and the worst 15% instead of 30%.
 With the final constants and seeds 601 to 610, 9 of its scenarios meet the target for p99 instead of 6, and 6 that for the rate instead of 9.
 
+**Still open.** A model reviewer ran the test of the table on 20 fresh seeds, and 11 missed its limit, with 504 to 691 us. `UploadsAddUnder500MicrosecondsWithEverySeed` is the expected failure.
+
 ## A slow client
 
 `PullsOfASlowClientThreadAddUnderOneMillisecond`: the round trip is 2 ms, and the thread can receive 95 MB/s. The rate includes the start.

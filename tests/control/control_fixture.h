@@ -3,8 +3,16 @@
 #include <gmock/gmock.h>
 
 #include "control/workload.h"
+#include "util/block_pool.h"
 
 namespace crpc::testing {
+
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__) || CRPC_HAS_FEATURE(address_sanitizer) || \
+    CRPC_HAS_FEATURE(thread_sanitizer)
+inline constexpr bool kHasSanitizer = true;
+#else
+inline constexpr bool kHasSanitizer = false;
+#endif
 
 using namespace std::chrono_literals;
 

@@ -2,7 +2,6 @@
 
 #include "control/control_fixture.h"
 #include "core/recovery/loss_recovery.h"
-#include "util/block_pool.h"
 
 namespace crpc::testing {
 namespace {
@@ -245,15 +244,20 @@ TEST_F(SaturatedServerUnderLoss, HealthyServerIsNotDeclaredDown) {
 using SaturatedServerSeeds = ::testing::TestWithParam<int>;
 
 TEST_P(SaturatedServerSeeds, HealthyServerIsDeclaredDownOnNoSeed) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__) || CRPC_HAS_FEATURE(address_sanitizer) || \
-    CRPC_HAS_FEATURE(thread_sanitizer)
-  GTEST_SKIP()
-      << "a sanitizer needs minutes for these seeds, and HealthyServerIsNotDeclaredDown runs the same code";
-#endif
+  if (kHasSanitizer) GTEST_SKIP() << "too slow, and HealthyServerIsNotDeclaredDown runs the same code";
   EXPECT_EQ(count_unavailable_calls(static_cast<std::uint64_t>(GetParam())), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SaturatedServerSeeds, ::testing::Range(5, 45));
+
+// About one seed in a hundred fails. After a change to the timing of datagrams, start at the next such seed.
+TEST(KnownIssueSaturatedServer, HealthyServerIsDeclaredDownOnNoFurtherSeed) {
+  if (kHasSanitizer) GTEST_SKIP() << "too slow, and HealthyServerIsNotDeclaredDown runs the same code";
+  int unavailable_count = 0;
+  for (std::uint64_t seed = 7002; seed < 7250 && unavailable_count == 0; ++seed)
+    unavailable_count = count_unavailable_calls(seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unavailable_count, 0), "unavailable_count");
+}
 
 /// Returns the most request datagrams that one burst of 32 calls of 1,000 bytes has in flight at 1% loss.
 std::size_t measure_max_burst_datagrams(std::uint32_t credit_count) {

@@ -1,13 +1,15 @@
 // The isolation of small calls from transfers, on hosts whose processors are a limit too.
 
+#include <gtest/gtest-spi.h>
+
 #include "control/control_fixture.h"
 
 namespace crpc::testing {
 namespace {
 
 /// Returns the p99 of 600 light clients on 1 Gbit/s, beside `sender_count` senders of 4 MB requests.
-Duration measure_p99_beside_uploads(int sender_count) {
-  Star star(true, 1);
+Duration measure_p99_beside_uploads(int sender_count, std::uint64_t seed = 1) {
+  Star star(true, seed);
   HardwareOptions hardware = kKernelCosts;
   hardware.cpu_per_sent_batch = 8us;
   star.client_options.hardware = hardware;
@@ -31,6 +33,15 @@ TEST(Isolation, UploadsAddUnder500MicrosecondsOnHostsWithSlowSends) {
   const Duration added_p99 = measure_p99_beside_uploads(8) - measure_p99_beside_uploads(0);
   Star::record_value("added_p99_us", static_cast<double>(added_p99 / 1us));
   EXPECT_LT(added_p99, 500us) << "uploads delay small calls";
+}
+
+// About half of the seeds miss the limit.
+TEST(KnownIssue, UploadsAddUnder500MicrosecondsWithEverySeed) {
+  Duration added_p99{};
+  for (std::uint64_t seed = 2; seed <= 20 && added_p99 < 500us; ++seed)
+    added_p99 = measure_p99_beside_uploads(8, seed) - measure_p99_beside_uploads(0, seed);
+  ASSERT_LT(added_p99, 900us);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(added_p99, 500us), "added_p99");
 }
 
 // The client's thread can receive 95 MB/s, and the round trip is 2 ms.

@@ -171,12 +171,17 @@ TEST(LimitedConnection, TwoWayTransfersDoNotStarveBesideLargeRequests) {
   EXPECT_GE(count_min_successes(24, {1 << 20, 32, {.timeout = 2s}}), 2U);
 }
 
+using LimitedConnectionSeeds = ::testing::TestWithParam<int>;
+
 // An equal share is 7 calls.
-TEST(LimitedConnection, DozensOfClientsAllProgressOnAnOverloadedLink) {
-  // On these seeds a client starves if it sends calls that have less time than its recent ones needed.
-  for (const std::uint64_t seed : {11U, 16U, 20U})
-    EXPECT_GE(count_min_successes(24, {1 << 20, 32, {.timeout = 2s}}, seed), 2U) << seed;
+TEST_P(LimitedConnectionSeeds, DozensOfClientsAllProgressOnAnOverloadedLink) {
+  if (kHasSanitizer)
+    GTEST_SKIP() << "too slow, and TwoWayTransfersDoNotStarveBesideLargeRequests runs the same code";
+  EXPECT_GE(count_min_successes(24, {1 << 20, 32, {.timeout = 2s}}, static_cast<std::uint64_t>(GetParam())),
+            2U);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LimitedConnectionSeeds, ::testing::Range(11, 51));
 
 // The three connections that were never late fill the link, and keep a backlog.
 TEST(LimitedConnection, IsNotStarvedByUnlimitedConnections) {

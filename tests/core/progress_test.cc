@@ -133,8 +133,6 @@ TEST_F(ProgressTest, UploadThatEndsInTheGracePeriodSurvivesADroppedKey) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
-using KnownIssueProgressTest = ProgressTest;
-
 TEST_F(ProgressTest, UploadOutlastsADroppedKey) {
   start_nodes({.hardware = {.ingress_bits_per_second = 100e6}});
   const std::string request = make_payload(std::size_t{16} << 20);
@@ -246,25 +244,44 @@ TEST_F(ProgressTest, ResponsesBeyondClientMemoryLimitWaitInServer) {
   for (const TrackedCall& call : calls) EXPECT_THAT(call.completions, ElementsAre(HasResponse(response)));
 }
 
-TEST_F(ProgressTest, EachOfManyQueuedCallsTimesOutAtItsDeadline) {
-  constexpr std::uint32_t kCallCount = 250'000;
-  start_nodes({}, {}, {.max_queued_calls = kCallCount});
-  server->pause();
-  // These show the endpoint that its callbacks take no time. It would otherwise fail some calls to find out.
-  constexpr std::uint32_t kSampleCount = 256;
-  for (std::uint32_t index = 0; index < kSampleCount; ++index)
+class QueuedTimeoutTest : public ProgressTest {
+ public:
+  static constexpr std::uint32_t kCallCount = 250'000;
+
+  QueuedTimeoutTest() {
+    start_nodes({}, {}, {.max_queued_calls = kCallCount});
+    server->pause();
+  }
+
+  /// Returns the largest distance between the completion of a queued call and its deadline.
+  Duration measure_max_timeout_error() {
+    const std::uint64_t previous_count = get_client_statistics().calls_failed;
+    Duration max_error{};
+    for (std::uint32_t index = 0; index < kCallCount; ++index) {
+      const Duration timeout = 1s + index * 7919 % 100'000 * 1us;
+      session.call(kEcho, ByteView(), {.timeout = timeout, .wait_for_ready = true},
+                   [&, deadline = simulation.get_time() + timeout](const CallResult& /*result*/) {
+                     max_error = std::max(max_error, std::chrono::abs(simulation.get_time() - deadline));
+                   });
+    }
+    wait_until([&] { return get_client_statistics().calls_failed == previous_count + kCallCount; });
+    return max_error;
+  }
+};
+
+// The first 256 calls let the endpoint measure that its callbacks take no time.
+TEST_F(QueuedTimeoutTest, EachCallOfALaterBacklogTimesOutAtItsDeadline) {
+  for (int index = 0; index < 256; ++index)
     session.call(kEcho, ByteView(), {.timeout = 1ms}, [](const CallResult& /*result*/) {});
   simulation.run_for(2ms);
-  Duration max_error{};
-  for (std::uint32_t index = 0; index < kCallCount; ++index) {
-    const Duration timeout = 1s + index * 7919 % 100'000 * 1us;
-    session.call(kEcho, ByteView(), {.timeout = timeout, .wait_for_ready = true},
-                 [&, deadline = simulation.get_time() + timeout](const CallResult& /*result*/) {
-                   max_error = std::max(max_error, std::chrono::abs(simulation.get_time() - deadline));
-                 });
-  }
-  wait_until([&] { return get_client_statistics().calls_failed == kSampleCount + kCallCount; });
-  EXPECT_LT(max_error, 1us);
+  EXPECT_LT(measure_max_timeout_error(), 1us);
+}
+
+using KnownIssueQueuedTimeoutTest = QueuedTimeoutTest;
+
+TEST_F(KnownIssueQueuedTimeoutTest, EachOfManyQueuedCallsTimesOutAtItsDeadline) {
+  const Duration max_error = measure_max_timeout_error();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_error, 1us), "max_error");
 }
 
 TEST_F(ProgressTest, BacklogOfAnOutageLeavesItsQueueInShortPolls) {

@@ -31,6 +31,17 @@ class ReconnectionStormTest : public SimulationTest {
     }
   }
 
+  /// Connects every session in turn, with key exchanges that take no time.
+  void connect_sessions() {
+    auto filter = std::exchange(drop_filter, {});
+    for (Session& connection : sessions) {
+      connection.call(kEcho, ByteView(), {.timeout = 1s}, [](const CallResult&) {});
+      simulation.run_for(400us);
+      datagrams.clear();
+    }
+    drop_filter = std::move(filter);
+  }
+
   void run_load(Duration duration) {
     const TimePoint end_time = simulation.get_time() + duration;
     while (simulation.get_time() < end_time) {
@@ -61,16 +72,23 @@ TEST_F(ReconnectionStormTest, KeyExchangesGetHalfOfTheServersTime) {
   EXPECT_GE(connection_ids.size(), 1000U);
 }
 
+using KnownIssueReconnectionStormTest = ReconnectionStormTest;
+
+// The connections also send calls and probes until a RESET arrives.
+TEST_F(KnownIssueReconnectionStormTest, KeyExchangesGetHalfOfTheTimeOfARestartedServer) {
+  connect_sessions();
+  run_load(1s);
+  server->restart();
+  run_load(2s);
+  ASSERT_GT(connection_ids.size(), 100U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(connection_ids.size(), 1000U), "connection_ids");
+}
+
 using KnownIssueSparseConnectionsTest = ReconnectionStormTest;
 
 // Each call and its acknowledgement take one datagram, so the calls use 80% of the server's time.
 TEST_F(KnownIssueSparseConnectionsTest, NearlySaturatedServerRecoversFromAPause) {
-  drop_filter = {};
-  for (Session& connection : sessions) {
-    connection.call(kEcho, ByteView(), {.timeout = 1s}, [](const CallResult&) {});
-    simulation.run_for(400us);
-    datagrams.clear();
-  }
+  connect_sessions();
   run_load(1s);
   ASSERT_EQ(failure_count, 0U);
   server->consume_cpu_time(100ms, 0);
