@@ -77,8 +77,10 @@ M calls/s, median (worst), alternating runs.
 | | Deep | 1.82 (1.47) | 2.25 (2.24) | 1.2 |
 | Idle slow host, 89e22fd2, 4 x 1.5 s | Wide | 0.88 (0.72) | 1.51 (1.29) | 1.7 |
 | The same, 5 x 1.2 s | Deep | 1.13 (1.08) | 1.70 (1.36) | 1.5 |
+| Idle slow host, cc54cf1c, 3 x 10 s | Wide | 0.79 (0.74) | 1.59 (1.53) | 2.0 |
+| | Deep | 1.12 (1.12) | 1.69 (1.59) | 1.5 |
 
-**Deep misses the target, and wide meets it on one of two hosts.** The samples of deep are: kernel 20 to 27%, cipher 16%, copying and comparing 7%, generator 11%, clock 4%,
+**Deep misses the target, and wide meets it, without margin on the slow host.** The samples of deep are: kernel 20 to 27%, cipher 16%, copying and comparing 7%, generator 11%, clock 4%,
 and the rest of the library 35 to 42%, in which no function has over 6%. Without any library code or clock the rate would be about 1.7 times today's, so twice the release needs
 the library's share to fall by 40 to 60%. The library's bounds above together remove about a quarter of it. A datagram carries 4.4 calls and 12% padding, which the cipher and the kernel process too.
 
