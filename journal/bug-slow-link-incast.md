@@ -116,6 +116,8 @@ so its total rate was a tenth of the link's, and for 20 ms or more each sender t
 
 The restart broke `SmallCallsAreServedWhenTcpFlowsStart`, and added nothing on real sockets. **Cost:** seed 770006 of `recovery`, a link slowdown beside 80 clients, has 0.26% late failures instead of 0.10%.
 
+**Real sockets.** On an idle machine, `incast/small-250m` with 300 clients and one thread drops 1.3% instead of 2.6%, without a timeout. On a saturated machine it still drops 2.6 to 4.3%, and times calls out.
+
 **Test.** `Incast.SimultaneousStartOfConnectedClientsTimesNoCallOut`.
 
 ## Limits

@@ -67,3 +67,5 @@ for responses instead of 73%, and 93% for requests at 250 Mbit/s instead of 87%.
 **Still open: bursts.** In `incast/deferred` the workers share their CPUs with four spinning threads, so outcomes become ready in bursts. With 3 ms between them, a burst exceeds the queue whatever the clients do:
 virtual time gives 80,000 calls/s, as the real runs do. With CPUs of their own, one run had 100,000. The server would have to pace outcomes, which is untried. An overflow also lasts 0.2 s, with 350 timeouts,
 when the bottleneck moves from slow handlers to the link, because a round then includes their 35 ms. The test is `KnownIssue.IncastOfResponsesInBurstsKeepsItsGoodput`.
+
+**Real sockets,** three runs of 3 s on an idle machine, responses of `incast/deferred`: 78% goodput, 5.9% drops and 154 timeouts. Before these changes it had 79%, 5.3% and 530, and 5dc1139 has 77%, 27% and 2,880.
