@@ -4,6 +4,34 @@
 
 **Roofline.** A gap of 80 ms leaves 400,000 calls. Draining them in the remaining 0.9 s needs a capacity of 5.45M calls/s in every stage, while part of the calls take the client's queued path.
 
+## Result
+
+At e64531e, with all changes to the client and the data path, on a quiet host with 32 vCPUs of an AMD EPYC: 5M calls/s, runs of 4 s, 15 generator threads, and no busy polling in the replicas.
+
+| Fault | Runs | Gap, ms | Failed | p99 is back after, s | Target |
+|---|---|---|---|---|---|
+| Kill | 3 | 83 to 87 | none | 0.6 | met |
+| Pause | 1 | 85 | none | 0.43 | met |
+| No input | 1 | 83 | none | 0.80 | met |
+| No output | 1 | 83 | 1 call | 1.16 | missed |
+| Kill, with etcd on the same machine | 1 | 100 | 0.41% | 2.7 | missed: two further stalls followed, which were not traced |
+| Kill, on shared CPUs | 1 | 91 | 2.4% | 1.5 | missed: behind before the fault |
+| Handover | 2 | 45, 48 | none | 0.4 | missed |
+| A backup pauses | 2 | 46, 7.7 | none | | missed once |
+
+The backlog drained at 5.5 to 6.8M calls/s, so the margin over the roofline is small. The handover's gap was 14 to 25 ms on shared CPUs. The new layout probably adds to it, because the old primary's threads move to two vCPUs while they refuse calls; that was not isolated.
+
+| Rebuild at 5M calls/s, with busy polling | Runs | MB/s until it is a member | Factor of p99 | Failed |
+|---|---|---|---|---|
+| 80 MB | 3 | 99, at worst 78 | 2.8 | none |
+| 8 GB | 1 | 199 | 13.7 | 0.0004% |
+
+Both miss. At ebb69ed, on another quiet host, 80 MB took 276 MB/s at 4M calls/s with a factor of 1.7, and **8 GB met the target at 3M: 522 MB/s, with a factor of 1.6,** in one run. No run compares the two commits at one rate, so a regression is not excluded.
+
+Two other series ran on hosts whose vCPUs waited for over 450 s in 2 to 3 minutes. There the shard did not hold 3M calls/s even without a takeover.
+
+**Not kept:** at most 1 MB in flight to a backup that catches up, instead of 8. A paused backup then gave gaps of 5.4 and 3.2 ms instead of 46 and 7.7. But with a round trip of 10 ms a backup could then never catch up at this load, and rebuilds were not measured with it.
+
 ## Where it stood
 
 32 vCPUs of an AMD EPYC without VAES, on a quiet host, at ebb69ed, one run of 4 s per cell. All three replicas had 12 threads on 16 shared vCPUs.
