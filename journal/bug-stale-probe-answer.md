@@ -9,3 +9,7 @@ there for good, because that server kept answering its probes.
 **Fix.** A change of the name discards the probes of addresses that it no longer has. It costs nothing.
 
 **Tests.** `VerificationTest.ProbeAnswerOfARemovedAddressIsDiscarded`, and that seed in `RoutingSimulationTest.OldProbeAnswerDoesNotOverrideALaterList`.
+
+**That fixed only half of the cause.** `--routing --seed 1000483` at e64531e kept the address in its list. One repeated HELLO, 37 s after the outage, counted as the third attempt and moved a plain session
+from a healthy primary to its standby. A search of several addresses now starts again if no failure has driven it for about 10 s. A handshake without calls drives it for 1 s, so rare short calls
+still fail over. The test is `RouteSelectorTest.AnswerFromAnEarlierOutageCausesNoSwitch`.

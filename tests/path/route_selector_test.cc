@@ -61,6 +61,14 @@ TEST_F(RouteSelectorTest, SwitchesToThePreferredAnswerAtTheThirdFailure) {
   EXPECT_EQ(selector.get_incarnation(), 2U);
 }
 
+TEST_F(RouteSelectorTest, AnswerFromAnEarlierOutageCausesNoSwitch) {
+  RouteSelector& selector = add_selector(2);
+  selector.find_probe(selector.record_failure(true, 0, now_)[2].nonce)->incarnation = 2;
+  for (int count = 0; count < 2; ++count) selector.record_failure(true, 0, now_);
+  selector.record_failure(false, 0, now_ + 30s);
+  EXPECT_EQ(selector.get_route().address.port, 1);
+}
+
 TEST_F(RouteSelectorTest, AnswerOfTheConnectionsOwnServerOutranksAnother) {
   RouteSelector& selector = add_selector(3);
   for (const RouteProbe& probe : selector.record_failure(true, 3, now_)) {
