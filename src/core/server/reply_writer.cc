@@ -200,6 +200,9 @@ void ReplyWriter::write_ack_header(const PacketAck& ack, TimePoint now) {
   const auto batch_delay_us =
       std::min<std::uint64_t>(get_next_interval(ack.is_bulk) / std::chrono::microseconds(1), UINT16_MAX);
   const auto window_order = static_cast<std::uint8_t>(connection_->window.get_order());
+  // A copy of the batch would state the smaller window after the larger one.
+  if (std::exchange(stated_window_order_, window_order) != window_order && writer_.get_datagram_count() > 1)
+    is_repeatable_ = false;
   new (writer_.get_datagram_start())
       AckHeader{flags,          ack.largest_number, ack.mask,  encode_ticks<3>(ack_delay),
                 batch_delay_us, window_order,       link_load_};

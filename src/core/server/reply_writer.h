@@ -182,6 +182,8 @@ class ReplyWriter {
   /// The open GSO batch may leave twice. It has no DATA, which the client's credits cover once, and no
   /// PENDING that the call's outcome could follow.
   bool is_repeatable_ = true;
+  /// Of the latest header.
+  std::uint8_t stated_window_order_ = 0;
   /// The reply was held before, or has an earlier datagram.
   bool must_send_ = false;
   RingQueue<HeldReply> held_replies_;
