@@ -183,7 +183,28 @@ No thread can stand in for a descheduled log thread, so its stalls still delay e
 An open loop of 2.5M whole requests per second exceeds the capacity of those hosts. It kept 0.98M with the sender thread. Without it, it kept 0.33M and had one takeover, whose cause was not traced.
 Admission counts only the time to apply, and not the time to send.
 
-At 8M calls/s the load generator was the limit on these hosts, for the unreplicated server too.
+### The scenarios at 9a8eafd5
+
+`bench/run replicated`, without the histograms, on a quiet host of family 25 with busy polling and 15 generator threads. The first table has three alternating runs of 5 s, in which no call failed. The trial ran for 4 s after each round.
+
+| 5M calls/s | p50, ms | p99 | p99.9 | p99 of chunks | Cores of a backup |
+|---|---|---|---|---|---|
+| 5dc1139, unreplicated | 0.60, 0.55, 0.57 | 1.38, 1.20, 1.20 | 2.62, 1.52, 1.47 | 76, 70, 70 | |
+| Unreplicated | 0.62, 0.61, 0.58 | 1.31, 1.25, 1.18 | 2.16, 2.26, 2.33 | 66, 66, 61 | |
+| Replicated | 1.23, 1.08, 1.21 | 3.01, 2.13, 2.49 | 4.98, 3.11, 4.19 | 52, 37, 39 | 0.99, 1.00, 1.00 |
+| The trial | 0.62, 0.60, 0.60 | 1.14, 1.02, 1.04 | 1.90, 1.37, 1.58 | | 0.23 to 0.28 busy |
+
+The median ratio to the release is 2.08 for p99 and 2.04 for p99.9, and the worst 2.19 and 2.84. At c80ce51 it was 2.1 to its own unreplicated server, on another host with 13 generator threads. **So the ratio on a quiet host has not
+measurably improved;** the gains are in the commit, in the cores of a backup, and under stalls. Each backup was confined to one CPU.
+
+| Case | Result |
+|---|---|
+| 7M calls/s, one run of 2 s | 6.93M, p99 424 ms, 0.07% failed. Unreplicated: 7.07M, 6.4 ms |
+| 10M calls/s | 6.83M, and 6.98M unreplicated. The generator's threads were full in both |
+| 1 ms between replicas, one run of 3 s | p99 13.6 ms against 2.95. That is worse than the run above, and was not traced |
+| Data directories on tmpfs, 4M calls/s, one run of 8 s | No failure, but p99 44 ms. This run is long enough for checkpoints, which are the suspect |
+| Stubs, two runs | 5.2M calls/s against 12.5M; with whole requests of 270 B, 1.05M against 8.0M |
+| One idle call, two runs | 88 us against 14 |
 
 ## Overload
 
