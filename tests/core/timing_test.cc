@@ -148,5 +148,20 @@ TEST_F(TimingTest, ResolutionOfRetriedCallCoversAllAttempts) {
   EXPECT_GT(timing.handler, 40ms);
 }
 
+TEST_F(TimingTest, TimedCallWithoutResolutionCallbackDiscardsLateResponse) {
+  std::vector<Execution> executions;
+  session.call(kDefer, ByteView(), {.timeout = 10ms, .record_timing = true},
+               [&](const CallResult& result) { executions.push_back(result.execution); });
+  simulation.run_for(20ms);
+  ASSERT_THAT(executions, ElementsAre(Execution::kUnknown));
+
+  datagrams.clear();
+  deferred_calls.at(0).respond(as_bytes(make_payload(1'000'000)));
+  simulation.run_for(500ms);
+  EXPECT_LT(datagrams.size(), 20U);
+  EXPECT_EQ(get_client_statistics().slots_in_use, 0U);
+  EXPECT_THAT(log_text, ::testing::Not(HasSubstr("a callback threw")));
+}
+
 }  // namespace
 }  // namespace crpc::test

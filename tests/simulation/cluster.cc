@@ -117,6 +117,8 @@ void Cluster::start_machines(const std::function<void(Machine&, Endpoint&)>& on_
     machine.stall_ends.resize(machine.options.thread_count);
     machine.options.log = [this, index](LogLevel, std::string_view text) {
       write_trace("m{} log: {}", index, text);
+      // No callback of the workload throws, so the exception is the library's.
+      require(!text.starts_with("a callback threw"), "log", "m{} logged: {}", index, text);
     };
     const auto start_endpoint = [on_start, &machine](Endpoint& endpoint) { on_start(machine, endpoint); };
     machine.node = is_server ? &simulation.add_server(start_endpoint, machine.options)

@@ -2,7 +2,6 @@
 
 #include <boost/intrusive/set.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
-#include <functional>
 #include <memory>
 #include <optional>
 
@@ -48,7 +47,7 @@ enum class CallState : std::uint8_t {
 
 /// State that most calls do not need.
 struct CallExtras {
-  std::function<void(const CallResult&)> on_resolution;
+  Callback<const CallResult&> on_resolution;
   CallTiming timing{};
   /// For a timed call: the server has sent PENDING, and a TIMING frame.
   bool is_deferred = false;
