@@ -48,6 +48,8 @@ def measure_rebuild(state_bytes: float, benchmark: Benchmark) -> Table:
         rate: replace(
             load.with_flags(timeline_ms=TIMELINE_MS),
             account_count=round(state_bytes / BYTES_PER_ACCOUNT),
+            # A copy also keeps a backup's server thread and snapshot thread busy.
+            backup_cpu_count=None,
             seconds=seconds,
             minimum_seconds=seconds,
         )
