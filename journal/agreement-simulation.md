@@ -55,6 +55,10 @@ Some failures were the simulator's own. Its operator kept asking replicas withou
 the majority. And a restored store accepted a late copy of an old swap, whose
 members the majority check then took for current.
 
+Seed 75054198, 1 of 100,000 at bcf9c9d5, did the same with a late takeover, whose higher epoch made it look newer. The replicas refuse that record because of its store id
+(`LateTakeoverOnTheRestoredRecordCreatesNoPrimary`). The check now keeps the members of the last real change. A rollback of the store's disks keeps the store id, so there the
+replicas would accept the record. By reasoning, that loses nothing while each replaced member has stopped; after a move to other addresses it could, and no seed covers that.
+
 ## What it does not model
 
 At most one disk is outdated per run. The store loses data only while all three processes know its newest record, and at most one of them restarts afterwards. Beyond either, the protocol promises nothing.

@@ -228,6 +228,27 @@ TEST_F(ShardRecoveryTest, RecoveryOutlastsALateSwapOnTheRestoredRecord) {
   EXPECT_EQ(get_status(kA).store_error, "");
 }
 
+TEST_F(ShardRecoveryTest, LateTakeoverOnTheRestoredRecordCreatesNoPrimary) {
+  start_shard();
+  const ShardRecord earlier = shard->get_stored_record().value();
+  restart_process(kC);
+  wait_until([&] { return shard->get_counters().member_changes == 1; });
+  shard->block_node(kB, 1);
+  commit_command();  // Of the members of `earlier`, only A stores it.
+  shard->get_store().set_records(kService, {earlier});
+  ShardRecord takeover = earlier;
+  ++takeover.epoch;
+  takeover.primary = earlier.members[kB];
+  const auto connection = shard->get_store().connect_client(kB);
+  connection->compare_and_swap(kService, earlier, takeover, [](const StoreReply&) {});
+  wait_until([&] { return shard->get_stored_record().value().epoch == takeover.epoch; });
+  shard->block_node(kB, -1);
+  run_for(seconds(3));
+  EXPECT_EQ(get_status(kB).epoch, takeover.epoch);
+  EXPECT_EQ(shard->find_primary(), std::nullopt);
+  EXPECT_NE(get_status(kB).store_error.find("restored from a backup"), std::string::npos);
+}
+
 TEST_F(ShardRecoveryTest, RecoveryOfARestoredStoreKeepsTheNewAddresses) {
   start_shard();
   const ShardRecord earlier = shard->get_stored_record().value();

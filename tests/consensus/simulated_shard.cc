@@ -219,10 +219,9 @@ void SimulatedShard::deliver_packet(const Packet& packet) {
 }
 
 void SimulatedShard::check_majority() {
-  const agreement::MemberSet& members = written_records_.back().members;
   // A recovery starts with one member.
-  if (std::ranges::count(members, MemberId{0}, &Member::id) > 1) return;
-  checker_.check_majority(agreement::get_majority_value(members, [&](const Member& member) {
+  if (std::ranges::count(current_members_, MemberId{0}, &Member::id) > 1) return;
+  checker_.check_majority(agreement::get_majority_value(current_members_, [&](const Member& member) {
     SimulatedProcess* process =
         member.id != 0 ? find_process(get_node_index(member.address), member.id) : nullptr;
     return process != nullptr ? process->get_stored_position() : final_positions_[member.id];
@@ -234,8 +233,12 @@ void SimulatedShard::observe_write(const ShardRecord& record) {
   const ShardRecord& previous = written_records_.back();
   // A restored store accepts late copies of earlier swaps.
   if (std::pair(record.epoch, record.revision) <= std::pair(previous.epoch, previous.revision)) return;
-  const bool is_recovery =
-      record.epoch > previous.epoch && record.members != previous.members && previous.epoch > 0;
+  // Such a copy of a takeover has a higher epoch, but the members of the restored record.
+  const bool is_late_takeover = record.revision <= previous.revision &&
+                                std::ranges::count(record.members, MemberId{0}, &Member::id) <= 1;
+  const bool changes_members = record.members != previous.members && !is_late_takeover;
+  if (changes_members) current_members_ = record.members;
+  const bool is_recovery = record.epoch > previous.epoch && changes_members && previous.epoch > 0;
   if (is_recovery && std::exchange(expects_loss_, false)) checker_.accept_loss(record.epoch);
   if (record.epoch == previous.epoch && record.members != previous.members) ++counters_.member_changes;
   written_records_.push_back(record);

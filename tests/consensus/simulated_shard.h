@@ -155,6 +155,8 @@ class SimulatedShard {
   SimulatedStore store_;
   std::shared_ptr<ConfigurationStore> operator_store_;
   std::vector<ShardRecord> written_records_;
+  /// A majority of these must have stored each committed entry.
+  std::array<Member, kReplicaCount> current_members_{};
   bool expects_loss_ = false;
   std::vector<SimulatedDisk> disks_;
   std::array<std::array<std::array<int, 3>, kNodeCount>, kNodeCount> block_counts_{};
