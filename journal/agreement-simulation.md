@@ -58,6 +58,7 @@ members the majority check then took for current.
 Seed 75054198, 1 of 100,000 at bcf9c9d5, did the same with a late takeover, whose higher epoch made it look newer. The replicas refuse that record because of its store id
 (`LateTakeoverOnTheRestoredRecordCreatesNoPrimary`). The check now keeps the members of the last real change. A rollback of the store's disks keeps the store id, so there the
 replicas would accept the record. By reasoning, that loses nothing while each replaced member has stopped; after a move to other addresses it could, and no seed covers that.
+A model reviewer confirmed that loss, which needs no late swap: `RolledBackStoreAllowsNoTakeoverByReplacedMembers` is an expected failure. Without the rollback, or with a restore that changes the store id, it has no violation.
 
 ## What it does not model
 
