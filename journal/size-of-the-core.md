@@ -12,6 +12,7 @@ The aim was about 14,000 lines, 200 constants and 15 timers, by deleting rules. 
 | Rows of known issues | 60 | 42 | 9 | 15 |
 
 At c80ce51, with tracing and the later fixes, the core has 20,833 lines, 347 constants and 25 timers, and the README 21 rows.
+At 7d67c81, after the speed work and further fixes of control, it has 21,518 lines, 370 constants and 26 timers, and the README 16 rows.
 
 ## Method
 
