@@ -1,53 +1,7 @@
-#include <gtest/gtest-spi.h>
-
-#include "consensus/shard_fixture.h"
+#include "consensus/recovery_fixture.h"
 
 namespace crpc::replication::detail::simulation {
 namespace {
-
-class ShardRecoveryTest : public ShardFixture {
- protected:
-  void start_all_processes() {
-    for (const std::size_t node_index : {kA, kB, kC}) shard->start_process(node_index);
-  }
-  void cut_all_power() {
-    for (const std::size_t node_index : {kA, kB, kC}) cut_power(node_index);
-  }
-  std::vector<DiskImage> save_all_disks() {
-    std::vector<DiskImage> images;
-    for (const std::size_t node_index : {kA, kB, kC})
-      images.push_back(shard->get_disk(node_index).save_image());
-    return images;
-  }
-  void restart_from_copies(const std::vector<DiskImage>& images) {
-    cut_all_power();
-    for (const std::size_t node_index : {kA, kB, kC})
-      shard->get_disk(node_index).restore_image(images[node_index]);
-    start_all_processes();
-  }
-  /// As snapshots of the disks, which only the record's commit position exposes.
-  void restart_from_images(const std::vector<DiskImage>& images) {
-    cut_all_power();
-    for (const std::size_t node_index : {kA, kB, kC})
-      shard->get_disk(node_index).roll_back_to_image(images[node_index]);
-    start_all_processes();
-  }
-  void stop_cleanly() {
-    shard->get_process(wait_for_primary())->store_final_commit();
-    cut_all_power();
-    wait_until([&] { return shard->get_stored_record().value().is_commit_final; });
-  }
-  void expect_refusal_until_recovery(const std::string& reason) {
-    run_for(seconds(3));
-    EXPECT_EQ(shard->find_primary(), std::nullopt);
-    for (const std::size_t node_index : {kA, kB, kC})
-      EXPECT_THAT(get_status(node_index).refusal_reason,
-                  ::testing::AllOf(HasSubstr(reason), HasSubstr("crpc shard recover")));
-    shard->expect_lossy_recovery();
-    EXPECT_EQ(get_consensus(kA).request_recovery(), "");
-    expect_convergence();
-  }
-};
 
 TEST_F(ShardRecoveryTest, ColdStartToleratesOneOutdatedDisk) {
   options.has_disks = true;
@@ -170,57 +124,6 @@ TEST_F(ShardRecoveryTest, FirstRecordCreatesNoShardAfterAllReplicasAreLost) {
     start_all_processes();
     expect_refusal_until_recovery("the store was restored from a backup");
   }
-}
-
-/// A rollback of whole disks changes no inode and no store id, so it looks like a crash at an earlier time.
-class KnownIssueShardRecoveryTest : public ShardRecoveryTest {
- protected:
-  void expect_no_violation() {
-    try {
-      run_for(seconds(3));
-    } catch (const Violation& violation) {
-      ADD_FAILURE() << violation.what();
-    }
-  }
-};
-
-TEST_F(KnownIssueShardRecoveryTest, RecentSnapshotsOfAllDisksAllowNoColdStart) {
-  options.has_disks = true;
-  start_shard();
-  const std::vector<DiskImage> images = save_all_disks();
-  commit_command();
-  restart_from_images(images);
-  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "lost-entry");
-}
-
-TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreCreatesNoShardAfterAllReplicasAreLost) {
-  start_shard();
-  for (const std::size_t node_index : {kA, kB, kC}) shard->kill_process(node_index);
-  shard->get_store().overwrite_records(kService, {shard->get_written_records().front()});
-  start_all_processes();
-  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "two-primaries");
-}
-
-TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreAllowsNoTakeoverByReplacedMembers) {
-  start_shard();
-  ASSERT_EQ(wait_for_primary(), kA);
-  std::optional<ShardRecord> earlier;
-  // B and C do not learn that D replaces C.
-  shard->set_event_observer([&](ShardEvent event, std::size_t) {
-    if (event != ShardEvent::kMemberSwap || earlier) return;
-    earlier = shard->get_stored_record();
-    for (const std::size_t informed : {kA, kD}) {
-      for (const std::size_t uninformed : {kB, kC}) {
-        shard->block_link(informed, uninformed, SimulatedShard::kAllLanes, 1);
-        shard->block_link(uninformed, informed, SimulatedShard::kAllLanes, 1);
-      }
-    }
-  });
-  move_shard(kA, kB, kD);
-  wait_until([&] { return shard->get_counters().member_changes == 1; });
-  commit_command();
-  shard->get_store().overwrite_records(kService, {earlier.value()});
-  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "lost-entry");
 }
 
 TEST_F(ShardRecoveryTest, BackupOfAStoppedShardAndOfItsStoreAllowsNoColdStart) {

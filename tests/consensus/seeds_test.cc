@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "consensus/run_consensus_seed.h"
@@ -25,12 +24,6 @@ TEST_P(ConsensusSeedsTest, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Ranges, ConsensusSeedsTest, ::testing::Range(0, 4));
-
-/// See journal/bug-interrupted-copy-blocks-takeover.md.
-TEST(KnownIssueConsensusSeedsTest, BackupWithAnInterruptedCopyAllowsATakeover) {
-  const SeedResult result = run_consensus_seed(77'669'595);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.violation, ""), "a takeover is in progress");
-}
 
 TEST(ConsensusReplayTest, SeedDeterminesTheRun) {
   for (int seed = 0; seed < 10; ++seed) {

@@ -1,6 +1,4 @@
-#include <gtest/gtest-spi.h>
-
-#include "control/control_fixture.h"
+#include "control/saturated_server.h"
 #include "core/recovery/loss_recovery.h"
 
 namespace crpc::testing {
@@ -198,15 +196,6 @@ TEST(RandomLoss, FanOutBesidePendingCallsKeepsItsRateUnderLoss) {
   EXPECT_GT(measure_fraction(80), kMinRateFraction);
 }
 
-void start_saturating_clients(Star& star) {
-  star.simulation.set_default_link({.faults = {.loss = kStandardLoss.loss, .delay = 550us, .jitter = 1ms}});
-  star.start_inline_server(2us, {.hardware = {.receive_queue_bytes = std::size_t{16} << 20,
-                                              .cpu_per_batch = 20us,
-                                              .cpu_per_datagram = 50us}});
-  for (int index = 0; index < 1080; ++index)
-    star.add_client({272, 272, {.timeout = 5s}}).start_closed_loop(12);
-}
-
 using SaturatedServerUnderLoss = ControlTest;
 
 // The server's queue of about 100 ms is empty for a moment during each RTT probe.
@@ -218,23 +207,6 @@ TEST_F(SaturatedServerUnderLoss, ManyClientsSendFewProbes) {
   EXPECT_GT(measure_goodput(0s, 4s), kMinRateFraction * 5 * (1s / 80us));
   const double probe_count = sum_counter(&Statistics::probes_sent) - first_probe_count;
   EXPECT_LT(record_value("probe_fraction", probe_count / workload.sum_counts(&CallStream::ok_count)), 0.02);
-}
-
-// Closed loops set wait_for_ready, so each client also makes one call per second without it.
-int count_unavailable_calls(std::uint64_t seed) {
-  int unavailable_count = 0;
-  Star star(/*isolated_endpoints=*/true, seed);
-  start_saturating_clients(star);
-  for (Node* client : star.clients) {
-    CallStream& stream =
-        star.workload.add_stream(client->open_session(*star.server), {272, 272, {.timeout = 5s}});
-    stream.result_observer = [&unavailable_count](TimePoint, const CallResult& result) {
-      unavailable_count += result.status == Status::kUnavailable ? 1 : 0;
-    };
-    stream.start_open_loop(*client, 1, star.workload.random);
-  }
-  EXPECT_GT(star.measure_goodput(3s, 4s), 40'000);
-  return unavailable_count;
 }
 
 TEST_F(SaturatedServerUnderLoss, HealthyServerIsNotDeclaredDown) {
@@ -249,15 +221,6 @@ TEST_P(SaturatedServerSeeds, HealthyServerIsDeclaredDownOnNoSeed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SaturatedServerSeeds, ::testing::Range(5, 45));
-
-// About one seed in a hundred fails. After a change to the timing of datagrams, start at the next such seed.
-TEST(KnownIssueSaturatedServer, HealthyServerIsDeclaredDownOnNoFurtherSeed) {
-  if (kHasSanitizer) GTEST_SKIP() << "too slow, and HealthyServerIsNotDeclaredDown runs the same code";
-  int unavailable_count = 0;
-  for (std::uint64_t seed = 7002; seed < 7250 && unavailable_count == 0; ++seed)
-    unavailable_count = count_unavailable_calls(seed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unavailable_count, 0), "unavailable_count");
-}
 
 /// Returns the most request datagrams that one burst of 32 calls of 1,000 bytes has in flight at 1% loss.
 std::size_t measure_max_burst_datagrams(std::uint32_t credit_count) {

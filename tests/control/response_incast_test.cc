@@ -1,33 +1,7 @@
-// Incasts in which the responses cross the bottleneck: 250 Mbit/s with a queue of 64 KB, at 1% loss.
-
-#include <gtest/gtest-spi.h>
-
-#include "control/control_fixture.h"
+#include "control/response_incast.h"
 
 namespace crpc::testing {
 namespace {
-
-constexpr HardwareOptions kResponseLink{.egress_bits_per_second = 250e6};
-const CallShape kIncastCall{272, 272, {.timeout = 100ms}};
-
-void start_incast_senders(Star& star) {
-  for (int index = 0; index < 300; ++index) star.add_client(kIncastCall).start_closed_loop(8);
-}
-
-/// The deferred calls finish 5 us apart, as on a worker pool. Their responses leave at multiples of `period`.
-void start_worker_incast(Star& star, Duration period = 1ns) {
-  star.simulation.set_default_link({.faults = kStandardLoss});
-  const auto register_method = [period](Endpoint& endpoint) {
-    endpoint.register_method(
-        kSizedMethod, [&endpoint, period, end_time = TimePoint{}](ServerCall call) mutable {
-          end_time = std::max(end_time, endpoint.get_time()) + 5us;
-          const Duration wait = (period - end_time.time_since_epoch() % period) % period;
-          respond_after(endpoint, end_time - endpoint.get_time() + wait + 50us, std::move(call));
-        });
-  };
-  star.server = &star.simulation.add_server(register_method, {.hardware = kResponseLink});
-  start_incast_senders(star);
-}
 
 using ResponseIncast = ControlTest;
 
@@ -68,15 +42,6 @@ TEST(WorkerIncast, IncastOfWorkerResponsesStartsWithoutTimeouts) {
   start_worker_incast(star);
   ASSERT_GT(star.measure_goodput(0s, 300ms), 40'000);
   EXPECT_EQ(star.count_failures(), 0);
-}
-
-// As if the workers shared their CPUs with other threads. One period's responses exceed the queue.
-TEST(KnownIssue, IncastOfResponsesInBurstsKeepsItsGoodput) {
-  Star star(true, 1);
-  start_worker_incast(star, 3ms);
-  const double goodput = star.measure_goodput(500ms, 500ms);
-  ASSERT_GT(goodput, 65'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 95'000) << "outcomes are not paced", "outcomes are not paced");
 }
 
 }  // namespace

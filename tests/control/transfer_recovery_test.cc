@@ -1,8 +1,6 @@
 // The limit of a server's transfer backlog refuses only what the link cannot carry.
 
-#include <gtest/gtest-spi.h>
-
-#include "control/control_fixture.h"
+#include "control/transfer_loads.h"
 
 namespace crpc::testing {
 namespace {
@@ -88,27 +86,10 @@ TEST_F(HandlerOverload, LongResponsesKeepTheGoodputInAModerateOverload) {
   }
 }
 
-// A pull passes the socket's queue again, behind further handlers.
-double measure_goodput_of_few_clients(std::uint32_t response_bytes, std::uint64_t seed = 1) {
-  Star star(/*isolated_endpoints=*/true, seed);
-  star.start_inline_server(1ms);
-  star.add_open_loop_clients(4, 1600, {32, response_bytes, {.timeout = 100ms}});
-  return star.measure_goodput(800ms, 500ms);
-}
-
 TEST_F(HandlerOverload, FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers) {
   ASSERT_GT(measure_goodput_of_few_clients(32), 850);
   EXPECT_GT(measure_goodput_of_few_clients(60'000), 850);
   EXPECT_GT(measure_goodput_of_few_clients(300'000), 850);
-}
-
-// About an eighth of the seeds miss the limit.
-TEST(KnownIssue, FewClientsWithLargeResponsesKeepTheGoodputWithEverySeed) {
-  double goodput = 1000;
-  for (std::uint64_t seed = 1; seed <= 60 && goodput > 850; ++seed)
-    goodput = measure_goodput_of_few_clients(300'000, seed);
-  ASSERT_GT(goodput, 750);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 850), "goodput");
 }
 
 using RequestBackoff = TransferRecovery;

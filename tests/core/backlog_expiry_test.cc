@@ -1,116 +1,7 @@
-#include <gtest/gtest-spi.h>
-
-#include "core/simulation_fixture.h"
+#include "core/backlog_fixtures.h"
 
 namespace crpc::test {
 namespace {
-
-/// The callback of each call to a dead server takes 2 us of the client's thread.
-class BacklogExpiryTest : public SimulationTest {
- public:
-  void SetUp() override {
-    start_nodes();
-    connect_session();
-    testing::Node& dead_server = add_server();
-    dead_session = client->open_session(dead_server, {.max_queued_calls = 200'000});
-    dead_server.crash();
-    // These show the endpoint what a failure costs.
-    submit_to_dead_server(1000, 1ms);
-    wait_for_dead_calls();
-    max_lateness = Duration::min();
-    min_lateness = Duration::max();
-  }
-
-  void submit_to_dead_server(int call_count, Duration timeout) {
-    const TimePoint deadline = client->get_endpoint().get_time() + timeout;
-    for (int index = 0; index < call_count; ++index) {
-      ++outstanding_count;
-      dead_session.call(kEcho, ByteView(), {.deadline = deadline, .wait_for_ready = true},
-                        [this, deadline](const CallResult& result) {
-                          --outstanding_count;
-                          EXPECT_EQ(result.execution, Execution::kNotExecuted);
-                          if (result.status == Status::kQueueFull) {
-                            ++refused_count;
-                            client->consume_cpu_time(refusal_cost, 0);
-                            return;
-                          }
-                          client->consume_cpu_time(timeout_cost, 0);
-                          max_lateness = std::max(max_lateness, client->get_endpoint().get_time() - deadline);
-                          min_lateness = std::min(min_lateness, client->get_endpoint().get_time() - deadline);
-                        });
-    }
-  }
-  std::vector<Session> open_dead_sessions(std::size_t session_count) {
-    testing::Node& dead_server = add_server();
-    std::vector<Session> sessions(session_count);
-    for (Session& element : sessions)
-      element = client->open_session(dead_server, {.max_queued_calls = 200'000});
-    dead_server.crash();
-    return sessions;
-  }
-  void wait_for_dead_calls() {
-    wait_until([this] { return outstanding_count == 0; });
-  }
-  /// Each millisecond, submits `call_count` calls to the dead server and one to the healthy one.
-  void run_load(int call_count, Duration timeout) {
-    std::vector<const TrackedCall*> healthy_calls;
-    for (int index = 0; index < 250; ++index) {
-      submit_to_dead_server(call_count, timeout);
-      healthy_calls.push_back(&submit_call(kEcho, "a", {.timeout = 10ms}));
-      simulation.run_for(1ms);
-    }
-    wait_for_dead_calls();
-    for (const TrackedCall* call : healthy_calls) ASSERT_THAT(wait_for_completion(*call), HasResponse("a"));
-  }
-  void run_excess_load(const std::vector<Session>& sessions) {
-    for (std::size_t index = 0; index < 250'000; ++index) {
-      dead_session = sessions[index % sessions.size()];
-      submit_to_dead_server(1, 100ms);
-      if (index % 1000 == 0) simulation.run_for(1ms);
-    }
-    wait_for_dead_calls();
-  }
-  void expect_no_refusal_of_healthy_calls(const std::vector<Session>& sessions) {
-    simulation.set_default_link({.latency = 5ms});
-    for (std::size_t index = 0; index < 300; ++index) {
-      for (std::size_t count = 0; count < 1000; ++count) {
-        dead_session = sessions[(1000 * index + count) % sessions.size()];
-        submit_to_dead_server(1, 400ms);
-      }
-      if (index % 50 == 0) {
-        for (int count = 0; count < 40; ++count) submit_call(kEcho, "a", {.timeout = 70ms});
-      }
-      if (index % 50 == 9) submit_call(kEcho, "a", {.timeout = 70ms});
-      simulation.run_for(1ms);
-    }
-    for (const TrackedCall& call : calls) ASSERT_NE(wait_for_completion(call).status, Status::kQueueFull);
-    wait_for_dead_calls();
-    EXPECT_GT(refused_count, 0);
-  }
-  void run_outage_with_slow_callbacks() {
-    for (int index = 0; index < 1000; ++index) {
-      dead_session.call(kEcho, ByteView(), {.timeout = 10ms + index * 200us, .wait_for_ready = true},
-                        [this](const CallResult& /*result*/) { client->consume_cpu_time(100us, 0); });
-    }
-    simulation.run_for(2s);
-  }
-  void run_outage_at_a_low_rate() {
-    for (int index = 0; index < 600; ++index) {
-      submit_to_dead_server(20, 1s);
-      simulation.run_for(1ms);
-    }
-    wait_for_dead_calls();
-  }
-
-  Session dead_session;
-  /// Of a callback with Status::kTimeout, and of one with Status::kQueueFull.
-  Duration timeout_cost = 2us;
-  Duration refusal_cost{};
-  int outstanding_count = 0;
-  int refused_count = 0;
-  Duration max_lateness = Duration::min();
-  Duration min_lateness = Duration::max();
-};
 
 TEST_F(BacklogExpiryTest, BurstToADeadServerFinishesByItsDeadline) {
   submit_to_dead_server(40'000, 1s);
@@ -188,17 +79,6 @@ TEST_F(BacklogExpiryTest, FirstBurstMeasuresItsCallbacksInTime) {
   submit_to_dead_server(40'000, 1s);
   wait_for_dead_calls();
   EXPECT_LT(max_lateness, 5ms);
-}
-
-using KnownIssueBacklogTest = BacklogExpiryTest;
-
-TEST_F(KnownIssueBacklogTest, FirstBurstWithSlowCallbacksFinishesByItsDeadline) {
-  simulation.run_for(2s);
-  refusal_cost = timeout_cost = 10us;
-  submit_to_dead_server(20'000, 1s);
-  wait_for_dead_calls();
-  EXPECT_LT(max_lateness, 150ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lateness, 5ms), "max_lateness");
 }
 
 TEST_F(BacklogExpiryTest, FirstPollAfterAPauseFinishesEveryOverdueCall) {

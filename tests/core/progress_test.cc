@@ -1,7 +1,6 @@
 // No call holds back another, or its own resources, for longer than its cause lasts.
 
-#include <gtest/gtest-spi.h>
-
+#include "core/backlog_fixtures.h"
 #include "core/frame_client.h"
 
 namespace crpc::test {
@@ -244,44 +243,12 @@ TEST_F(ProgressTest, ResponsesBeyondClientMemoryLimitWaitInServer) {
   for (const TrackedCall& call : calls) EXPECT_THAT(call.completions, ElementsAre(HasResponse(response)));
 }
 
-class QueuedTimeoutTest : public ProgressTest {
- public:
-  static constexpr std::uint32_t kCallCount = 250'000;
-
-  QueuedTimeoutTest() {
-    start_nodes({}, {}, {.max_queued_calls = kCallCount});
-    server->pause();
-  }
-
-  /// Returns the largest distance between the completion of a queued call and its deadline.
-  Duration measure_max_timeout_error() {
-    const std::uint64_t previous_count = get_client_statistics().calls_failed;
-    Duration max_error{};
-    for (std::uint32_t index = 0; index < kCallCount; ++index) {
-      const Duration timeout = 1s + index * 7919 % 100'000 * 1us;
-      session.call(kEcho, ByteView(), {.timeout = timeout, .wait_for_ready = true},
-                   [&, deadline = simulation.get_time() + timeout](const CallResult& /*result*/) {
-                     max_error = std::max(max_error, std::chrono::abs(simulation.get_time() - deadline));
-                   });
-    }
-    wait_until([&] { return get_client_statistics().calls_failed == previous_count + kCallCount; });
-    return max_error;
-  }
-};
-
 // The first 256 calls let the endpoint measure that its callbacks take no time.
 TEST_F(QueuedTimeoutTest, EachCallOfALaterBacklogTimesOutAtItsDeadline) {
   for (int index = 0; index < 256; ++index)
     session.call(kEcho, ByteView(), {.timeout = 1ms}, [](const CallResult& /*result*/) {});
   simulation.run_for(2ms);
   EXPECT_LT(measure_max_timeout_error(), 1us);
-}
-
-using KnownIssueQueuedTimeoutTest = QueuedTimeoutTest;
-
-TEST_F(KnownIssueQueuedTimeoutTest, EachOfManyQueuedCallsTimesOutAtItsDeadline) {
-  const Duration max_error = measure_max_timeout_error();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_error, 1us), "max_error");
 }
 
 TEST_F(ProgressTest, BacklogOfAnOutageLeavesItsQueueInShortPolls) {

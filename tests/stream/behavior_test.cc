@@ -1,73 +1,10 @@
-#include <gtest/gtest-spi.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include "stream/stream_fixture.h"
+#include "stream/behavior_fixtures.h"
 
 namespace crpc::stream_test {
 namespace {
-
-class StreamTest : public ::testing::Test {
- protected:
-  /// Starts a server whose streams append to `log`, and continue at its end.
-  testing::Node& add_server(const StreamLimits& limits = {}, ServerOptions options = {}) {
-    options.service_name = ServiceName::make_unnamed();
-    return simulation.add_service(
-        [this, limits](Server& server, Client&) {
-          latest_server = &server;
-          register_stream(
-              server, kStream, [this](ServerCall& call) { return accept_stream(call); }, {}, limits);
-          return nullptr;
-        },
-        options);
-  }
-
-  StreamHandler accept_stream(ServerCall& call) {
-    if (on_open) on_open(call);
-    if (!call) return {};
-    return {[this, token = handler_token](StreamMessage& message) { return apply_message(message); },
-            log.size()};
-  }
-
-  Task<> apply_message(StreamMessage& message) {
-    const std::string text(as_text(message.get_bytes()));
-    if (on_message) on_message();
-    if (handler_time > 0s) co_await sleep_for(handler_time);
-    if (text == "reject") co_return message.reject("the disk is full", 28);
-    EXPECT_EQ(message.get_position(), log.size());
-    log.push_back(text);
-    if (text == "throw") throw std::runtime_error("the index is corrupt");
-  }
-
-  StreamWriter open_writer(const testing::Node& server, const StreamOptions& options = {}) {
-    return sync_wait(open_stream(client.open_session(server), kStream, options));
-  }
-
-  static void write_texts(const StreamWriter& writer, const std::vector<std::string>& texts) {
-    for (const std::string& text : texts) ASSERT_TRUE(writer.try_write(as_bytes(text)));
-  }
-
-  /// Returns one letter for each written message: applied, unknown or not applied.
-  static std::string format_outcomes(const StreamProgress& progress) {
-    std::string letters;
-    for (StreamPosition position = 0; position < progress.write_position; ++position) {
-      const Execution execution = progress.get_execution(position);
-      letters += execution == Execution::kExecuted ? 'A' : execution == Execution::kUnknown ? '?' : 'N';
-    }
-    return letters;
-  }
-
-  long count_handlers() const { return handler_token.use_count() - 1; }
-
-  std::vector<std::string> log;
-  Duration handler_time{};
-  std::function<void(ServerCall&)> on_open;
-  std::function<void()> on_message;
-  std::shared_ptr<int> handler_token = std::make_shared<int>();
-  Server* latest_server = nullptr;
-  testing::Simulation simulation;
-  testing::Node& client = simulation.add_client({.log = discard_log});
-};
 
 TEST_F(StreamTest, IdleStreamEndsWithItsConnection) {
   // Other calls make the connection silent first, so that the stream's probe is never transmitted.
@@ -644,35 +581,6 @@ TEST_F(StreamTest, SmallCallsLeaveQueueSpaceForAStream) {
   EXPECT_EQ(writer.get_progress().confirmed_position, 1U);
 }
 
-/// A stream whose session has no free slot, so that its next message waits in the queue.
-class QueuedStreamTest : public StreamTest {
- protected:
-  static constexpr std::size_t kRequestBytes = 60'000;
-
-  void SetUp() override {
-    server.pause();
-    session.call(kStream + 1, ByteView{}, {}, [](const CallResult&) {});
-    simulation.run_for(1ms);
-  }
-  void queue_call() {
-    session.call(kStream + 1, as_bytes(request), {},
-                 [status = call_status](const CallResult& result) { *status = result.status; });
-    simulation.run_for(1ms);
-  }
-  void queue_message() {
-    ASSERT_TRUE(writer.try_write(as_bytes(request)));
-    simulation.run_for(1ms);
-  }
-  std::uint64_t get_queued_bytes() { return caller.get_endpoint().get_statistics().queued_bytes; }
-
-  const std::string request = std::string(kRequestBytes, 'a');
-  const std::shared_ptr<std::optional<Status>> call_status = std::make_shared<std::optional<Status>>();
-  testing::Node& server = add_server();
-  testing::Node& caller = simulation.add_client({.limits = {.max_queued_bytes = 100'000}});
-  const Session session = caller.open_session(server, {.slot_count = 1});
-  const StreamWriter writer = sync_wait(open_stream(session, kStream));
-};
-
 TEST_F(QueuedStreamTest, OldestMessageCountsAgainstOtherCalls) {
   queue_message();
   EXPECT_EQ(get_queued_bytes(), kRequestBytes);
@@ -696,15 +604,6 @@ TEST_F(QueuedStreamTest, OldestMessagesLeaveSpaceForSmallCalls) {
                [status = call_status](const CallResult& result) { *status = result.status; });
   EXPECT_EQ(*call_status, std::nullopt);
   EXPECT_EQ(get_queued_bytes(), 2 * kRequestBytes + 1);
-}
-
-using KnownIssueQueuedStreamTest = QueuedStreamTest;
-
-TEST_F(KnownIssueQueuedStreamTest, OldestMessageStaysWithinMaxQueuedBytes) {
-  queue_call();
-  queue_message();
-  EXPECT_LE(get_queued_bytes(), 2 * kRequestBytes);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_queued_bytes(), 100'000U), "get_queued_bytes");
 }
 
 TEST_F(StreamTest, RefusalsAtTheReorderLimitLeaveTheRetryBudget) {

@@ -1,12 +1,30 @@
-// Open bugs of an overloaded link.
+// Open bugs of large messages on a busy link or server.
 
 #include <gtest/gtest-spi.h>
 
-#include "control/control_fixture.h"
 #include "control/goal_expectations.h"
+#include "control/transfer_loads.h"
 
 namespace crpc::testing {
 namespace {
+
+// About half of the seeds miss the limit.
+TEST(KnownIssue, UploadsAddUnder500MicrosecondsWithEverySeed) {
+  Duration added_p99{};
+  for (std::uint64_t seed = 2; seed <= 20 && added_p99 < 500us; ++seed)
+    added_p99 = measure_p99_beside_uploads(8, seed) - measure_p99_beside_uploads(0, seed);
+  ASSERT_LT(added_p99, 900us);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(added_p99, 500us), "added_p99");
+}
+
+// About an eighth of the seeds miss the limit.
+TEST(KnownIssue, FewClientsWithLargeResponsesKeepTheGoodputWithEverySeed) {
+  double goodput = 1000;
+  for (std::uint64_t seed = 1; seed <= 60 && goodput > 850; ++seed)
+    goodput = measure_goodput_of_few_clients(300'000, seed);
+  ASSERT_GT(goodput, 750);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 850), "goodput");
+}
 
 // The link carries 23 requests per timeout, and each client makes one call in 8 timeouts.
 TEST(KnownIssue, TransfersOfManyRareCallersKeepTheLinkUseful) {

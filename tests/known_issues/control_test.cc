@@ -3,8 +3,9 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "control/control_fixture.h"
 #include "control/goal_expectations.h"
+#include "control/response_incast.h"
+#include "control/saturated_server.h"
 
 namespace crpc::testing {
 namespace {
@@ -53,6 +54,24 @@ TEST(KnownIssue, ConsecutiveLossesDoNotDelayTheEndOfAWave) {
   Star::record_value("late_wave_count", late_wave_count);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_wave_count, 0) << "probe backoff and ack gaps add up",
                           "probe backoff and ack gaps add up");
+}
+
+// As if the workers shared their CPUs with other threads. One period's responses exceed the queue.
+TEST(KnownIssue, IncastOfResponsesInBurstsKeepsItsGoodput) {
+  Star star(true, 1);
+  start_worker_incast(star, 3ms);
+  const double goodput = star.measure_goodput(500ms, 500ms);
+  ASSERT_GT(goodput, 65'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 95'000) << "outcomes are not paced", "outcomes are not paced");
+}
+
+// About one seed in a hundred fails. After a change to the timing of datagrams, start at the next such seed.
+TEST(KnownIssueSaturatedServer, HealthyServerIsDeclaredDownOnNoFurtherSeed) {
+  if (kHasSanitizer) GTEST_SKIP() << "too slow, and HealthyServerIsNotDeclaredDown runs the same code";
+  int unavailable_count = 0;
+  for (std::uint64_t seed = 7002; seed < 7250 && unavailable_count == 0; ++seed)
+    unavailable_count = count_unavailable_calls(seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unavailable_count, 0), "unavailable_count");
 }
 
 }  // namespace
