@@ -1,5 +1,5 @@
 # For each dependency of the library: the oldest accepted version, and the newest accepted major version.
-# tests/dependencies/run builds with both ends.
+# tests/process/dependencies/run builds with both ends.
 set(CRPC_VERSIONS_OpenSSL 3.0.0 4)
 set(CRPC_VERSIONS_fmt 8.1.1 12)
 set(CRPC_VERSIONS_ISA-L 2.30.0 2)

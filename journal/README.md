@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision: the problem, every option that was tried with its measurements, and the wrong guesses. Each
-bug has a file `bug-*.md`: who found it, how it showed, its cause, and its fix and test or what was tried. An entry describes the code of its time; [docs/](../README.md#documentation) describes the current product.
+bug has a file in [bugs/](bugs/README.md). An entry describes the code of its time; [docs/](../README.md#documentation) describes the current product.
 
 Entries from before [protocol 2](protocol-2.md) use older terms: a *train* is a GSO batch, an *echo* of a packet is its ack,
 a *life* is an incarnation, and the *hint* is the batch delay.
@@ -14,7 +14,7 @@ a *life* is an incarnation, and the *hint* is the batch delay.
 | Network paths | [One port for all threads](one-port.md), [path MTU discovery](path-mtu.md), [addresses that change](routes.md), [the right server](server-identity.md), [required service names](required-names.md), [redirects and retry budgets](redirects.md), [failing servers](failing-peers.md), [one probe backoff](probe-backoff.md), [balancing](balancing.md) |
 | Sockets | [System calls and socket options](socket-api.md), [kernel errors and limits](udp-transport.md), [gateways, sandboxes, the MTU cache and DSCP](production-networks.md) |
 | Threads and CPU time | [Passing calls between threads](client-runtime.md), [an overloaded client thread](client-overload.md), [a saturated client core](client-costs.md), [page faults at a load step](cold-start.md), [the memory of a backlog](backlog-memory.md), [failing it just in time](backlog-expiry.md), [one client on several server threads](parallel-connections.md), [stubs, coroutines and default slots](idiomatic-calls.md), [refilling slots before callbacks](slot-refill.md), [idle spinning](idle-spinning.md), [server costs](server-costs.md), [server scaling](server-scaling.md), [the thread pool](thread-pool.md), [one kernel socket per thread](one-kernel-socket.md), [regressions against the release](server-regressions.md) |
-| API | [Making misuse fail](api-safety.md), [misleading outcomes and callbacks](silent-misuse.md), [an empty callback that appeared set](bug-empty-resolution-callback.md), [message padding](message-padding.md), [64-bit method ids](method-ids.md), [security events](security-events.md), [the call layer](call-layer.md), [attachments](attachments.md), [retries without copies](retries-without-copies.md), [ordered streams](ordered-streams.md), [C and Python bindings](bindings.md), [the Go client](go-client.md) |
+| API | [Making misuse fail](api-safety.md), [misleading outcomes and callbacks](silent-misuse.md), [an empty callback that appeared set](bugs/empty-resolution-callback.md), [message padding](message-padding.md), [64-bit method ids](method-ids.md), [security events](security-events.md), [the call layer](call-layer.md), [attachments](attachments.md), [retries without copies](retries-without-copies.md), [ordered streams](ordered-streams.md), [C and Python bindings](bindings.md), [the Go client](go-client.md) |
 | Stores and disks | [The configuration stores](configuration-stores.md), [the format of a data directory](disk-format.md), [noticing restored backups](restored-backups.md) |
 | Replicated shards | [Outcomes across a takeover](completion-records.md), [the data path](replicated-data-path.md), [takeovers and rebuilds at peak](takeover-at-peak.md) |
 | Ledger and examples | [Replication](replication.md), [the load generator](load-generator.md), [the ledger on replicated shards](ledger-on-replicated-shards.md), [the payments example](payments-example.md), [payments on replicated shards](payments-on-replicated-shards.md) |

@@ -1,7 +1,7 @@
 # Failing a backlog just in time
 
 **The problem.** Callbacks run one at a time, so 40,000 queued calls with one deadline and callbacks of 2 us finished up to 80 ms late, against promise 2. A
-[first early expiry](bug-backlog-misses-deadlines.md) treated all queued calls as if they had one deadline, [failed calls that could succeed](bug-backlog-expires-early.md), and was deleted.
+[first early expiry](bugs/backlog-misses-deadlines.md) treated all queued calls as if they had one deadline, [failed calls that could succeed](bugs/backlog-expires-early.md), and was deleted.
 
 **A wrong argument.** That entry rejects every early expiry, because a silent server may return. But a success runs the same callback. If the callbacks of the calls up to some
 deadline need more time than remains, the excess cannot finish in time even if the server answers at once. Failing exactly that excess, as late as possible, loses no call that could have met its deadline.

@@ -15,7 +15,7 @@ The ordered policy uses the same members, but only for retries and while its own
 | Balance a host name by default | Released programs rely on one server at a time. |
 | Balance streams | A stream has its state on one server. All its calls, also opens and probes, now carry a role that keeps them on the owner. |
 
-**Cost.** core/client and core/path grew by about 500 lines, against the aim of shrinking them. At first, two addresses of one server counted as two servers, so it could get [twice a session's slots](bug-two-addresses-double-the-slots.md).
+**Cost.** core/client and core/path grew by about 500 lines, against the aim of shrinking them. At first, two addresses of one server counted as two servers, so it could get [twice a session's slots](bugs/two-addresses-double-the-slots.md).
 
 Measured on three processes over loopback, with a Python client on a loaded machine, in single runs:
 
@@ -55,9 +55,9 @@ the simulator now requires the limit without exception. The price: if a connecti
 Two bugs stay open, because each expected failure contradicts a regular test with the same workload:
 
 - `BurstToADeadServerFinishesByItsDeadline` has 40,000 callbacks of 2 us, or 80 ms, that must end within 5 ms of one deadline. `BurstWaitsUntilItsDeadlineAndThenBlocksNoOtherServer` forbids
-  refusing them or ending them early, because [both failed calls that could succeed](bug-backlog-expires-early.md).
+  refusing them or ending them early, because [both failed calls that could succeed](bugs/backlog-expires-early.md).
   The four tests of an excess rate are late by what the limiter accepts before it calls a queue stalled. A tolerance of 1/50 of the timeout instead of 1/10 gives 4.3 to 8.3 ms, so one of the four meets its 5 ms.
   It would start refusing bursts to a healthy server after 2 ms of a 100 ms timeout, and was not kept.
 - `OldestMessageStaysWithinMaxQueuedBytes` has two requests that together exceed the limit. `OldestMessagesLeaveSpaceForSmallCalls` requires both to be queued. A stream that waits instead is
-  [starved](bug-small-calls-starve-stream.md) unless it can reserve the room, which is one more rule. `OldestMessageTakesNoSpaceFromAnotherServer` would also need the message to be displaced again. Not built:
+  [starved](bugs/small-calls-starve-stream.md) unless it can reserve the room, which is one more rule. `OldestMessageTakesNoSpaceFromAnotherServer` would also need the message to be displaced again. Not built:
   it would save no memory, because the stream's window owns those bytes. Leaving them out of `queued_bytes` would pass the test and change nothing.

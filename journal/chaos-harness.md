@@ -210,7 +210,7 @@ A second model [accepted](control-review.md) the first change. The other two are
 The failure of `api` at 8367394 is **not explained**. The pass at a191d1b, on a quieter host, fixes nothing. The `Endpoint` client, which has 3 MiB of response memory, had a call of up to 4 MB to each
 shard. Both ran, and neither finished within the remaining 4.7 s and 3.2 s, while its other transfers fell to between a third and a tenth of their usual rates.
 One path had an MTU of 576, and the host was loaded. The client with default limits finished five such calls on that path meanwhile. The
-likely cause, by reading, is that the responses wait for that memory one after another. A stall in that queue was [found later](bug-yielded-response-holds-credits.md).
+likely cause, by reading, is that the responses wait for that memory one after another. A stall in that queue was [found later](bugs/yielded-response-holds-credits.md).
 
 At a191d1b the relay reported one `response_changed`. The second CRC is that of the FAILURE `timeout` and `executed` for an expired response of
 1,000,000 bytes, which the protocol allows for a call with the discard flag, as the ledger's bulk calls are. The relay did not know that

@@ -24,7 +24,7 @@ One client's calls took 1.2 s of their 1 s, and another's bursts of 20 ms calls 
 | Option | Verdict |
 |---|---|
 | Ignore a late call that a later one has overtaken | Rejected on paper: a few fast answers would disable the limit of a real queue |
-| A flag per connection | [Failed before](bug-late-client-refuses-others.md): with 4,000 connections each needs a slow answer first |
+| A flag per connection | [Failed before](bugs/late-client-refuses-others.md): with 4,000 connections each needs a slow answer first |
 | **The method keeps the set of connections with slow answers. Beyond eight, it contains all** | Chosen. A shared queue fills the set with nine answers. No call is refused on 30 seeds |
 
 More than eight clients with slow calls still limit the others of that method.

@@ -1,8 +1,8 @@
 # Redundancy for loops that await a burst
 
 **Problem.** A loop that awaits 32 calls to 32 servers has 64 datagrams per round, so at 1% loss 47% of its rounds wait for a retransmission. The
-[earlier copies](bug-burst-loop-under-loss.md) had two detectors and five thresholds, and left three known issues: short paths, [deferred handlers](bug-deferred-fan-out-under-loss.md)
-and [long polls on the same endpoint](bug-fan-out-beside-pending-calls.md). A grid of 23 shapes by five round trips found two more: servers at unequal distances, and replicated shards.
+[earlier copies](bugs/burst-loop-under-loss.md) had two detectors and five thresholds, and left three known issues: short paths, [deferred handlers](bugs/deferred-fan-out-under-loss.md)
+and [long polls on the same endpoint](bugs/fan-out-beside-pending-calls.md). A grid of 23 shapes by five round trips found two more: servers at unequal distances, and replicated shards.
 
 ## Arithmetic
 

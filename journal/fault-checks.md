@@ -70,24 +70,24 @@ A model's review of every removed or changed line in `tests`, `docs/guarantees.m
 
 | File | Verdict | Reason |
 |---|---|---|
-| `simulation/call_history.cc`: retired keys | Weaker; restored | The excuse for a clock jump hid [a regression](bug-new-call-uses-old-connection.md). |
-| `simulation/call_history.cc`, `cluster.cc`, `fault_injector.cc`: deadlines | Old check wrong; otherwise stricter | It expected a thread to [see a jump in a poll that had already run](bug-simulated-clock-jump.md). Only stalls and jumps are subtracted now. |
-| `simulation/queue_checker.cc`: returned calls | **Still weaker** | A seed continues after [this known issue](bug-uncounted-queued-calls.md), which is counted as `known_issue`: 55 admissions in 30,000 seeds. Two expected failures apply the old rule, to calls and to bytes. |
+| `simulation/call_history.cc`: retired keys | Weaker; restored | The excuse for a clock jump hid [a regression](bugs/new-call-uses-old-connection.md). |
+| `simulation/call_history.cc`, `cluster.cc`, `fault_injector.cc`: deadlines | Old check wrong; otherwise stricter | It expected a thread to [see a jump in a poll that had already run](bugs/simulated-clock-jump.md). Only stalls and jumps are subtracted now. |
+| `simulation/queue_checker.cc`: returned calls | **Still weaker** | A seed continues after [this known issue](bugs/uncounted-queued-calls.md), which is counted as `known_issue`: 55 admissions in 30,000 seeds. Two expected failures apply the old rule, to calls and to bytes. |
 | `simulation/queue_checker.cc`: empty requests | Old check wrong | It required the refusal of a call that adds no byte, so a dead server blocked calls to others. Such a refusal is now a violation, and the call limit applies. |
-| `simulation/run_seed.cc` | **Wider** by one case | A [successor that a second handshake replaces](bug-late-hello-replaces-its-own-connection.md) is exempt from `max_connections` too, although no HELLO names it. Each exemption still needs its own handshake, and the bound of twice the limit is unchanged. |
+| `simulation/run_seed.cc` | **Wider** by one case | A [successor that a second handshake replaces](bugs/late-hello-replaces-its-own-connection.md) is exempt from `max_connections` too, although no HELLO names it. Each exemption still needs its own handshake, and the bound of twice the limit is unchanged. |
 | Other files of `simulation`, `mutation` | Stricter | Slots, lost connections, resolutions and failed lookups |
-| `chaos/scenarios.py`, `api`, `api_cluster.py` | Weaker; restored | `hang` has the released workload and 5 s. The added workload with the longer limits is `hang-tasks`. `hang` [failed once](bug-hang-recovery-under-cpu-shortage.md). |
+| `chaos/scenarios.py`, `api`, `api_cluster.py` | Weaker; restored | `hang` has the released workload and 5 s. The added workload with the longer limits is `hang-tasks`. `hang` [failed once](bugs/hang-recovery-under-cpu-shortage.md). |
 | Other files of `chaos` | Stricter | Expiry, stream statuses and linearizability |
-| `core/progress_test.cc` | Weaker; restored | The [upload that outlasts a dropped key](bug-dropped-key-starts-handler.md) |
+| `core/progress_test.cc` | Weaker; restored | The [upload that outlasts a dropped key](bugs/dropped-key-starts-handler.md) |
 | `core/credit_test.cc` | Weaker; restored | Its key change had been altered to avoid that same regression. Two other tests drop `on_resolution`, because a call with it no longer abandons its pull. |
 | `control/memory_test.cc` | As strict | Both assertions of the old `RefusalsDoNotSustain...` are expected failures with their workload and limits. |
-| `path/naming_test.cc` | Old check wrong; case added | It required a call to [an unverified server](bug-failed-lookup.md). The first connection after a failed lookup is tested again, with a service name. |
-| `layouts/layout_test.cc` | Old check wrong | It accepted types that [sent their padding](bug-message-padding.md). Their values are still checked. |
+| `path/naming_test.cc` | Old check wrong; case added | It required a call to [an unverified server](bugs/failed-lookup.md). The first connection after a failed lookup is tested again, with a service name. |
+| `layouts/layout_test.cc` | Old check wrong | It accepted types that [sent their padding](bugs/message-padding.md). Their values are still checked. |
 | `network` | As strict | One handshake more per parallel connection, each counted. Every bulk call must succeed. |
 | `calls/payments_simulation_test.cc` | **Still weaker** with the default `start_delay` | The released workloads run unchanged only without that delay. With it, the seeds divide the crash steps, no torn write is required, and a failover spares its shard from crashes after 900 attempts. `RestartedFrontend...` waits 1 s for the first start. |
 | `ledger/replication_test.cc` | Same assertion, other fault | `LookupDoesNotShow...` restarts the primary instead of killing it, because a backup without a primary now refuses lookups. |
 | `bindings`, other files of `ledger`, `pool`, `runtime`, `control/transfer_test.cc`, other files of `calls` and `core` | As strict or stricter | |
-| `docs/security.md` | Weaker; restored | Three promises had exceptions: [diversion](bug-two-way-diversion.md), step 2 of a rotation, and incomplete requests. |
+| `docs/security.md` | Weaker; restored | Three promises had exceptions: [diversion](bugs/two-way-diversion.md), step 2 of a rotation, and incomplete requests. |
 | `docs/guarantees.md` | Stricter; one phrase restored | "usually by a few round trips" |
 
 Tests that are newer than the release:
@@ -95,7 +95,7 @@ Tests that are newer than the release:
 | Test | Verdict | Now |
 |---|---|---|
 | `ShortTransfersOfManyConnections...` and the precondition for hundreds of connections | Limits lowered after a failure; restored | All three failing cases are expected failures at 350. |
-| `SlowHandlersDoNotMakeTheRateOscillate`, and the two guards of 2ef64a3 | Removed; restored | Expected failures with their limits. One showed that [1% loss alone collapses sparse connections](bug-many-clients-below-capacity.md). |
+| `SlowHandlersDoNotMakeTheRateOscillate`, and the two guards of 2ef64a3 | Removed; restored | Expected failures with their limits. One showed that [1% loss alone collapses sparse connections](bugs/many-clients-below-capacity.md). |
 | Abandoned connections | Workload changed after a failure; restored | One entry again. The three tests that fail with it are expected failures, and also run with five. |
 | `FewClientsWithLargeResponses...`, `LongResponsesKeepTheGoodput...`, `KnownIssueDeferredCongestion`, `SecondRotation...` | As strict | Expected failures with the original limits |
 

@@ -56,4 +56,4 @@ A flow whose admission was paused counted as idle, so that a shard's backlog lef
 `BacklogLeavesPromptlyAfterTheShardHasRefusedForLong` took 38 to 82 ms, and with it 40 to 76 ms. The rule was deleted on that evidence, which was a mistake.
 
 Of 15,000 seeds of `crpc-simulate --replication` from 9100000, 9 then failed a call after the recovery, the first being 9100863. With the rule none does, so it is back.
-With the rule, seed 9100101 ended with a replica that had 4,440 of the shard's 4,949 commands. [Both seeds](bug-rtt-probe-outlasts-incast.md) have since been traced, and the rule has a test.
+With the rule, seed 9100101 ended with a replica that had 4,440 of the shard's 4,949 commands. [Both seeds](bugs/rtt-probe-outlasts-incast.md) have since been traced, and the rule has a test.

@@ -44,5 +44,5 @@ Both miss 500 MB/s.
 
 ## Two finds of the simulator
 
-`--routing --seed 1000483` found [an old probe answer](bug-stale-probe-answer.md). In `--seed 5158`, the sequence window grew during a GSO batch that was then sent twice, so the copy stated the smaller window after the larger.
+`--routing --seed 1000483` found [an old probe answer](bugs/stale-probe-answer.md). In `--seed 5158`, the sequence window grew during a GSO batch that was then sent twice, so the copy stated the smaller window after the larger.
 A client keeps the largest, so no call was affected. Such a batch now gets no copy, and the check is unchanged.

@@ -226,7 +226,7 @@ handshakes through a 64 KB queue the senders kept dropping packets.
 | 194 B, the same name in protocol 3 | 2.0 to 2.7% |
 | 194 B, and the handshake's round trip counts for the base round-trip time | 0 |
 
-Every sender took its first sample behind the others' HELLOs, as in [an earlier bug](bug-simultaneous-handshakes.md). The early senders' own HELLO had met an empty queue, so it is now a sample too.
+Every sender took its first sample behind the others' HELLOs, as in [an earlier bug](bugs/simultaneous-handshakes.md). The early senders' own HELLO had met an empty queue, so it is now a sample too.
 Counting unconfirmed connections as clients, to shrink the initial windows, changed nothing. A HELLO is padded only for the name that it expects, so a session without a name needs
 one more round trip to a named server, as before.
 

@@ -1,6 +1,6 @@
 # One memory rule, and windows that shrink
 
-**Problem.** A response that found `max_server_memory_bytes` exhausted was discarded, so an executed call lost its result. [Avoiding that by prediction](bug-discarded-response.md)
+**Problem.** A response that found `max_server_memory_bytes` exhausted was discarded, so an executed call lost its result. [Avoiding that by prediction](bugs/discarded-response.md)
 had grown to three estimates of a response's size, in the socket, the server and the worker pool, and three copies of the rule: at admission, in the workers and at storage.
 Each copy had to mirror the others exactly, with leases and margins, and a first burst of deferred calls still lost responses.
 

@@ -24,7 +24,7 @@ Two compiler limits remain, each with one measure:
 
 - Clang 14 and GCC 12 cannot store the `std::bit_cast` of an empty subobject in a constant. Only an aggregate that has one is
   initialized member by member, and only if no member is left over. Otherwise the static object is initialized at run time,
-  which can keep padding but cannot lose a value. `Codec` [rejects such a type](bug-message-padding.md).
+  which can keep padding but cannot lose a value. `Codec` [rejects such a type](bugs/message-padding.md).
 - GCC 12 accepts a `long double` only if its 6 bytes of padding are zero, so bisection finds the blocks of 16 bytes that hold
   one. An array of 256 takes about 10 s to compile. A first pattern, built from an array of structs with default member
   initializers, came out of GCC 12's `std::bit_cast` with zeros for members; a flat array of bytes does not.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A named method's id was a 16-bit hash. Among 300 methods, two collide with a probability of about a half. [Fingerprints](bug-method-id-collision.md)
+A named method's id was a 16-bit hash. Among 300 methods, two collide with a probability of about a half. [Fingerprints](bugs/method-id-collision.md)
 protected only calls that had a name on both sides, and the C API could send none: a model tester called `bank.Shard/ListInvoice` from C,
 and the server ran `bank.Shard/HoldPayout`. Fingerprints also ended a run of requests at each change of method, so a client that mixed stub
 methods paid 14 bytes and about 590 instructions more per call than with numbers.

@@ -45,9 +45,9 @@ No excess of slots and no wrong byte was planted.
 | A destroyed session's balancer was used after free, if a WELCOME arrived in the next poll. | By both clients of one TSan run. The ASan run before it missed that window, so churn was added. | 12d95b10 |
 | A replica's `max_slots_per_session` also limited its log. With 2 slots a backup lagged by 1,200 to 2,600 entries, and the shard never became healthy. | In three runs. The first did not log its options, so its cause is inferred. | 9a8eafd5. The fallback to the main port still has that limit. |
 
-**Overlooked:** [the empty resolution callback](bug-empty-resolution-callback.md). The clients logged `bad_function_call` 1,767 times, in 13 runs, but the harness searched their logs
+**Overlooked:** [the empty resolution callback](bugs/empty-resolution-callback.md). The clients logged `bad_function_call` 1,767 times, in 13 runs, but the harness searched their logs
 only for crashes and sanitizer reports. The runs after its fix have no such line. A harness should fail on every unexpected error in a log.
-Nor did these runs reach [the interrupted copy that blocks a takeover](bug-interrupted-copy-blocks-takeover.md): they rarely start a fault before the shard is healthy.
+Nor did these runs reach [the interrupted copy that blocks a takeover](bugs/interrupted-copy-blocks-takeover.md): they rarely start a fault before the shard is healthy.
 
 Two runs failed by the tester's errors. One sent SIGTERM before the server had blocked signals. In the other, one call ended as `server_restarted` 3 s after the last restart,
 probably as the first on its old connection. The guarantees allow that, so the plain checker now does too.

@@ -7,7 +7,7 @@ Five known issues of overload had three causes. All figures are from virtual tim
 **Problem.** Four clients of a 1 ms handler with responses of 60 KB got 650 of 1,000 calls/s. No call was refused or timed out in the server, which was simply idle.
 
 **Cause.** Transfers yield until they use a tenth of the thread. The time of a batch with a pull included its handlers, so the server kept asking for longer intervals.
-The same intervals were the untraced reason why transfers [moved at 10 MB/s](bug-limits-of-late-connections.md) beside an idle server.
+The same intervals were the untraced reason why transfers [moved at 10 MB/s](bugs/limits-of-late-connections.md) beside an idle server.
 
 | Calls/s: mean (worst) of 12 to 40 seeds | 4 clients, 60 KB | 4 clients, 300 KB | 40 clients, 70 KB |
 |---|---|---|---|

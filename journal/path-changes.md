@@ -33,7 +33,7 @@ and cut it to that mean. A queue drains at the link's rate, so the product now u
 
 ## An incast behind other traffic
 
-[The rule for cross traffic](bug-small-calls-behind-cubic.md) was off in an incast, because one sender's peak rate says nothing about the link. The peak now includes the total rate that the acks report, so the exception is gone.
+[The rule for cross traffic](bugs/small-calls-behind-cubic.md) was off in an incast, because one sender's peak rate says nothing about the link. The peak now includes the total rate that the acks report, so the exception is gone.
 Sixteen clients failed half of their calls on six of eight seeds, and now none on any of them.
 
 ## Checks

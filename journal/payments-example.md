@@ -32,7 +32,7 @@ source account lets one shard decide, and compare the whole request. The credit 
 ## The journal
 
 A newline alone detects a truncated line, but not one whose sectors reached the disk out of order, so each line has a CRC-32.
-Only the last line may be invalid, and only [as a torn write leaves it](bug-payments-corrupt-last-line.md): another was confirmed, and dropping it would lose money silently. For the same reason
+Only the last line may be invalid, and only [as a torn write leaves it](bugs/payments-corrupt-last-line.md): another was confirmed, and dropping it would lose money silently. For the same reason
 nothing is appended after a failed write. SQLite would have hidden all this, at the price of a dependency for one example.
 
 ## The standby
@@ -42,7 +42,7 @@ The example also had to show streams, redirects and replaced addresses, and stay
 | Rule | Without it |
 |---|---|
 | Reads wait for the standby too | The gateway lists a debit that only the primary has, and credits it. After a failover the debit is gone, and money was created. |
-| Promotion is a journal entry, which [promotes only the process that wrote it](bug-payments-backup-promotes-standby.md) | Promotion by a restart with other flags is shorter, but cannot check that the standby has caught up. A marker file can outlive its journal. |
+| Promotion is a journal entry, which [promotes only the process that wrote it](bugs/payments-backup-promotes-standby.md) | Promotion by a restart with other flags is shorter, but cannot check that the standby has caught up. A marker file can outlive its journal. |
 | The stream starts with the standby's last entry, and each entry holds the previous checksum | An old primary that returns as a standby keeps an unconfirmed debit. Comparing the last entry alone is not enough, because a repeated transfer puts the same entry in both journals. |
 
 Seeded bugs confirm that a test fails without each rule. The one exception is the standby's explicit rejection after its promotion: the

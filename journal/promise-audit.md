@@ -261,7 +261,7 @@ Lateness is the time from a deadline to the completion, less the time for which 
 
 24 servers and 36 clients each had a one-core virtual machine, at MTU 1,500 with 1% loss each way. Their
 [network](../docs/fleet.md) is much slower than a datacenter's. Peak load is `--depth 16 --sessions 8`, about
-2.2 million calls/s in total. The [checker's manual](../tests/chaos/README.md#separate-machines) has the commands, and
+2.2 million calls/s in total. The [checker's manual](../tests/process/chaos/README.md#separate-machines) has the commands, and
 what a reduced record cannot show.
 
 | Load | Record | Faults | Calls | Unknown outcomes | Lateness |

@@ -253,7 +253,7 @@ One of 20,000 seeds of the replication simulation ended with a backup that had l
 not ready after the last fault found another, of 421 ms. Both have a round trip of 2 ms and 3% loss; only the second was traced.
 
 The first guess, the slow transfers above, was wrong. The primary's new connection read a share of 0.02 from the backup's load report, lost a datagram, and fell below one datagram per round trip.
-It then joined two consecutive RTT probes of about 300 ms, in which a window does not grow. [An RTT probe now ends with its incast](bug-rtt-probe-outlasts-incast.md).
+It then joined two consecutive RTT probes of about 300 ms, in which a window does not grow. [An RTT probe now ends with its incast](bugs/rtt-probe-outlasts-incast.md).
 
 In a reproducer without replication, 500 calls of 1,200 bytes follow a second in which 50 other clients lose 90% of their datagrams. Times to finish them, over 30 seeds:
 

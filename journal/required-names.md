@@ -3,15 +3,15 @@
 ## Problem
 
 With optional [service names](server-identity.md), three known issues ran calls on another shard with default options: a
-[reused address](bug-unnamed-server-at-old-address.md), a [slow lookup](bug-slow-lookup-skips-address-check.md) and a
-[diverted connection](bug-two-way-diversion.md). In each, the client receives the same datagrams as after a restart or behind NAT, so no
+[reused address](bugs/unnamed-server-at-old-address.md), a [slow lookup](bugs/slow-lookup-skips-address-check.md) and a
+[diverted connection](bugs/two-way-diversion.md). In each, the client receives the same datagrams as after a restart or behind NAT, so no
 rule on the client can tell them apart. Three mechanisms had tried to infer the missing name, and each had bugs of its own:
 
 | Mechanism | Bugs |
 |---|---|
-| A session learned the first name that it met | [A reopened session kept the old name](bug-reopened-session-keeps-old-name.md), and so did [a searching peer](bug-searching-peer-keeps-name.md) and [the ledger](bug-ledger-learned-service-name.md) |
-| A WELCOME waited for a DNS lookup that confirmed its address | [A failed lookup](bug-failed-lookup.md) confirmed it, and [a hung one](bug-hung-lookup.md) blocked it |
-| An unnamed redirect target had to be identified within 1 s | [A redirect never expired](bug-redirect-without-expiry.md), and [a late target](bug-late-redirect-target.md) was lost |
+| A session learned the first name that it met | [A reopened session kept the old name](bugs/reopened-session-keeps-old-name.md), and so did [a searching peer](bugs/searching-peer-keeps-name.md) and [the ledger](bugs/ledger-learned-service-name.md) |
+| A WELCOME waited for a DNS lookup that confirmed its address | [A failed lookup](bugs/failed-lookup.md) confirmed it, and [a hung one](bugs/hung-lookup.md) blocked it |
+| An unnamed redirect target had to be identified within 1 s | [A redirect never expired](bugs/redirect-without-expiry.md), and [a late target](bugs/late-redirect-target.md) was lost |
 
 ## Decision
 

@@ -55,7 +55,7 @@ Net lines in `src/core`, with each commit assigned whole to its main purpose:
 
 The growth is not dead code. A search for names that are never read found four accessors and one member, 7 lines in all. A search for repeated runs of six lines, since fc0968b, found only lists of member declarations in the core.
 
-The shorter list of known issues does not show that the pattern has ended. Right after db74b92, five more rows were added, and four of them concern [grants](bug-limits-of-late-connections.md) and [balancing](bug-two-addresses-double-the-slots.md), the two newest mechanisms.
+The shorter list of known issues does not show that the pattern has ended. Right after db74b92, five more rows were added, and four of them concern [grants](bugs/limits-of-late-connections.md) and [balancing](bugs/two-addresses-double-the-slots.md), the two newest mechanisms.
 
 ## Deletions that were tried later
 

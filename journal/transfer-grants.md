@@ -83,6 +83,6 @@ Responses within their allowance were never counted as progress. They left the b
 
 ## Open
 
-Four clients of a handler of 1 ms still lose about a third of their goodput with responses of 60 KB. The cause is not traced. The limits of late connections have [further open bugs](bug-limits-of-late-connections.md).
+Four clients of a handler of 1 ms still lose about a third of their goodput with responses of 60 KB. The cause is not traced. The limits of late connections have [further open bugs](bugs/limits-of-late-connections.md).
 
 The core did not get shorter. The rates per connection and the client's paused state take about 140 lines more than the deleted rules did.

@@ -1,5 +1,5 @@
 // Compares the Go package with grpc-go: goroutines that each make one echo call after another, to a server in
-// another process. `tests/packaging/check-go bench -help` lists the flags.
+// another process. `tests/process/packaging/check-go bench -help` lists the flags.
 package main
 
 import (

@@ -72,6 +72,11 @@ class DocsTest(unittest.TestCase):
             pages += (ROOT / directory).rglob("*.md")
         self.assertEqual([link for page in pages for link in list_broken_links(page)], [])
 
+    def test_journal_indexes_link_every_entry(self) -> None:
+        for directory in (ROOT / "journal", ROOT / "journal/bugs"):
+            linked_names = set(re.findall(r"\]\(([\w.-]+)\)", read_file(directory / "README.md")))
+            self.assertEqual({page.name for page in directory.glob("*.md")} - linked_names, {"README.md"})
+
     def test_pages_name_the_current_version(self) -> None:
         version = re.findall(r"project\(crpc VERSION (\S+)", read_file("CMakeLists.txt"))[0]
         self.assertEqual(re.findall(r"^## (\d.*)", read_file("CHANGELOG.md"), re.MULTILINE)[0], version)

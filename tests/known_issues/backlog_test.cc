@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "core/backlog_fixtures.h"
+#include "unit/core/backlog_fixtures.h"
 
 namespace crpc::test {
 namespace {

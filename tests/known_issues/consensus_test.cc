@@ -2,8 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "consensus/recovery_fixture.h"
-#include "consensus/run_consensus_seed.h"
+#include "simulation/consensus/recovery_fixture.h"
+#include "simulation/consensus/run_consensus_seed.h"
 
 namespace crpc::replication::detail::simulation {
 namespace {
@@ -59,7 +59,7 @@ TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreAllowsNoTakeoverByReplacedMem
   EXPECT_NONFATAL_FAILURE(expect_no_violation(), "lost-entry");
 }
 
-/// See journal/bug-interrupted-copy-blocks-takeover.md.
+/// See journal/bugs/interrupted-copy-blocks-takeover.md.
 TEST(KnownIssueConsensusSeedsTest, BackupWithAnInterruptedCopyAllowsATakeover) {
   const SeedResult result = run_consensus_seed(77'669'595);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.violation, ""), "a takeover is in progress");

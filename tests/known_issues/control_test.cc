@@ -3,9 +3,9 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "control/goal_expectations.h"
-#include "control/response_incast.h"
-#include "control/saturated_server.h"
+#include "simulation/control/goal_expectations.h"
+#include "simulation/control/response_incast.h"
+#include "simulation/control/saturated_server.h"
 
 namespace crpc::testing {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "control/fan_out_loop.h"
+#include "simulation/control/fan_out_loop.h"
 
 namespace crpc::testing {
 namespace {

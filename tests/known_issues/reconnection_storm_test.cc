@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "security/reconnection_storm_fixture.h"
+#include "unit/core/connection/reconnection_storm_fixture.h"
 
 namespace crpc::test {
 namespace {

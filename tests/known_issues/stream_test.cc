@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "stream/behavior_fixtures.h"
+#include "unit/stream/behavior_fixtures.h"
 
 namespace crpc::stream_test {
 namespace {

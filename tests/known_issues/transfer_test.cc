@@ -2,8 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "control/goal_expectations.h"
-#include "control/transfer_loads.h"
+#include "simulation/control/goal_expectations.h"
+#include "simulation/control/transfer_loads.h"
 
 namespace crpc::testing {
 namespace {

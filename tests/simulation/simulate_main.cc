@@ -10,7 +10,7 @@
 #include <tuple>
 #include <vector>
 
-#include "replica/replication_seed.h"
+#include "simulation/replication/replication_seed.h"
 #include "simulation/run_seed.h"
 
 namespace crpc::simulation {

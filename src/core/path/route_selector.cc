@@ -87,7 +87,7 @@ bool RouteSelector::would_server_accept_connection(std::uint64_t incarnation) co
 
 std::span<const RouteProbe> RouteSelector::record_failure(bool is_definite, std::uint64_t incarnation,
                                                           TimePoint now) {
-  // A search whose calls ended long ago describes an earlier outage (journal/bug-stale-probe-answer.md).
+  // A search whose calls ended long ago describes an earlier outage (journal/bugs/stale-probe-answer.md).
   const TimePoint expiry_time = now - kRefreshInterval - RouteSearch::kAttemptCount * failure_timeout_;
   if (!failure_search_ || (failure_search_->is_round_due(expiry_time) && has_other_address()))
     failure_search_ = std::make_unique<RouteSearch>(ports_, entropy_, now, failure_timeout_);

@@ -1,0 +1,30 @@
+# Open: lone 4 MB calls were refused for 4 s beside a hung thread
+
+**Found by** a model reviewer, with `tests/chaos/run hang --seed 2` on 3 cores of a loaded machine. The scenario is made for up to 8.
+
+**Symptom.** One workload, with one call of up to 4 MB at a time, had its first success after 5.1 s, against a limit of 5 s. Nine of its calls failed as `server_overloaded` and `not_executed`;
+the logged ones say "too many large messages are in progress". The record had no violation.
+
+Eight further runs of 15 s alternated with 5f3382d on those cores, and all passed.
+
+| | 5f3382d | Now |
+|---|---|---|
+| Worst recovery of a run | 1.4 to 2.9 s | 1.7 to 4.0 s; longer in six of the eight pairs |
+| Such calls with a timeout of 200 ms or more, in three runs | 804 | 699 |
+| Refused as `server_overloaded` | 10 | 78 |
+| Timed out | 166 | 99 |
+
+**Cause.** Not found. Calls that used to time out are now refused, and refusals of a connection with a slow transfer can follow each other. No commit was bisected, and there is no deterministic test.
+
+## `overload-faults` with too few cores
+
+With two clusters on 4 cores, that scenario missed its 5 s in 9 of 20 runs, and 5f3382d in 7 of 20 alternating ones. In the three records that were read, the late workload was a stream or the lone 4 MB call.
+That call waited up to 2.4 s for its predecessor, was admitted, and then took about 3 s beside the closed loops of small calls.
+
+## With protocol 3
+
+At a load average above 100 on 32 cores, `hang` missed its limit in 3 of 15 runs, `api` in 5 of 11, and `hang-tasks` in about half of them while up to seven clusters ran at once.
+In 15 of the 17 records that were classified, only the lone 4 MB calls were late. The other two showed a [connection without a free window](../late-outcomes.md#a-timeout-of-zero-closed-the-window), which is fixed.
+
+In another failure of `hang`, a lone call with a timeout of 10 s had been transmitted to the thread that then hung. That is correct: only that thread knows whether the call ran, so promise 1 forbids sending it elsewhere.
+The scenario's limit of 5 s does not allow for it, and was left unchanged.

@@ -1,0 +1,29 @@
+# Slow readers throttled a transfer on another link
+
+**Found by** a model tester, with real processes. Beside 100 or 200 clients that pulled over a link of 250 Mbit/s, a client on an idle link of 1 Gbit/s sometimes got 1 MB/s instead of 120.
+
+The server-wide mean rate was the suspect, but correcting that alone changed nothing: a trace of a starved client showed a bulk interval of 65 ms.
+
+**First cause.** The interval grows while transfers queue and use over a tenth of the server's thread. The slow clients sent one datagram per batch, which costs that much, at 0.3 MB/s each.
+The longest interval still allows 1 MB/s, so it grew to its maximum without slowing them, and throttled only the healthy client.
+
+**Fix.** The work of a flow that states a rate below 1 MB/s does not count toward that tenth. On a machine with a load average of about 40 on 32 cores, 3 of 90 healthy clients
+got under 20 MB/s, against 45 of 90 before. One run of 5dc1139 had none of 30, and earlier ones 16 of 90.
+
+| Virtual time: cost of a batch | 20 us | 25 us | 30 us | 35 us |
+|---|---|---|---|---|
+| Responses of 1 MiB in 0.5 s, before | 6 | 1 | 0 | 0 |
+| After | 33 | 40 | 20 | 4 |
+
+**Second cause.** Two of ten seeds still had 7 and 9 responses at 25 us. The queue target is a flow's share of the server's total rate, about 100 bytes, which 11 us of delay exceed at 10 MB/s.
+A transfer now counts its queue as short while the delay is below 40% of what flows at the mean rate would cause. All ten seeds then have 34 to 42.
+`crpc-simulate-control` on seeds 660001 to 660020 meets the targets of 260 of 280 scenarios, and 259 without this. The worst `coexistence` goodput fell from 45 to 22%, and one incast failed 0.2% of its calls.
+
+With both fixes, none of 90 healthy clients got under 20 MB/s with real processes.
+
+**Cost, open.** `HandlerOverload.LongResponsesKeepTheGoodput` has two stable states. It misses its limit on 21 of 40 seeds with the first fix, and on 13 without. Before the change of
+probes and refusals for short timeouts it missed on 2 of 30, and with the server's own [estimate](../response-size.md) on none of 20. The cause was not traced; `KnownIssue.LongResponsesKeepTheGoodputWithEverySeed` shows it.
+
+**Limit.** Flows of just over 1 MB/s that take a tenth of the thread still bring a faster one down to their rate.
+
+**Test.** `SlowReaders.DoNotThrottleATransferOnAnotherLink`.

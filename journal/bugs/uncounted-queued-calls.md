@@ -1,0 +1,19 @@
+# Partly open: queued calls outside the queue limits and metrics
+
+**Found by** a model reviewer, as a regression of the fixes for [returned calls](dead-server-overfills-queue.md) and [starved streams](small-calls-starve-stream.md).
+
+**Symptom.** `queued_calls` and `queued_bytes` omitted the returned calls of a lost connection, and `queued_bytes` a stream's oldest chunk. A dead server could queue a whole
+limit on top of its returned calls, which the release refused. Its reserve counted those calls, but not their bytes.
+
+**Cause.** Both fixes removed such calls from the one total that served as the metric and as the input of admission, although only calls to other servers must overlook them.
+
+**Fix.** The metrics count every queued call. The limits and the reserve count every call of the server that is being called.
+
+**Cost.** Three counters. As in the release, returned calls or a stream's chunk can get another call to the same server refused.
+
+**Tests.** `QueueShareTest.ReturnedCallsCountAgainstMaxQueuedCalls`, `ReturnedCallsCountAgainstMaxQueuedBytes`, `QueuedStreamTest.OldestMessageCountsAgainstOtherCalls`, and the simulator's `QueueChecker`.
+
+**Still open.** The total can exceed a limit: `ReturnedCallsCountAgainstOtherServers` and `OldestMessageStaysWithinMaxQueuedBytes`. Once returned calls have overfilled the queue, a call
+to a healthy server is either refused, or admitted beyond the limit, or fails accepted calls within their share ([itself a bug](reclaim-evicts-returned-calls.md)).
+Counting everything against every call was tried: both `CallsOfALostConnectionLeave...` tests and `SmallCallsLeaveQueueSpaceForAStream` fail. Not tried: charging untransmitted
+calls to the queue while they hold slots, and letting a stream's chunk take a free slot without entering the queue.

@@ -1,2 +1,0 @@
-add_subdirectory(simulator)
-crpc_add_test(control_test crpc_control_scenarios)

@@ -1,0 +1,148 @@
+#include "process/operations/shard_fixture.h"
+#include "replication/store/record_format.h"
+#include "unit/replication/storage/store_contract.h"
+
+namespace crpc::test {
+namespace {
+
+using ::testing::HasSubstr;
+
+class RestoredBackupTest : public ShardCommandsTest {
+ protected:
+  void start_replicas() {
+    for (std::size_t index = 0; index < 3; ++index) start_replica(addresses[index]);
+  }
+  void stop_replicas_cleanly() {
+    for (auto& [address, replica] : replicas) replica->send_signal(SIGQUIT);
+    for (auto& [address, replica] : replicas) EXPECT_EQ(replica->wait_for_exit(), 0);
+    replicas.clear();
+  }
+
+  /// Runs `command` in the test's directory, with the variable `d` set to each data directory.
+  void run_for_each_directory(const std::string& command) const {
+    for (std::size_t index = 0; index < 3; ++index)
+      run_shell_command(
+          fmt::format("cd {} && d=./{} && {}", directory.get_path(""), addresses[index], command));
+  }
+  void back_up_directories() {
+    for (auto& [address, replica] : replicas) replica->send_signal(SIGSTOP);
+    run_for_each_directory("cp -a $d $d.backup");
+    for (auto& [address, replica] : replicas) replica->send_signal(SIGCONT);
+  }
+
+  void expect_refusal(const std::string& reason) const {
+    const nlohmann::json shard = wait_for_status([&](const nlohmann::json& status) {
+      return !status["primary"].is_null() || status["reason"].dump().find(reason) != std::string::npos;
+    });
+    ASSERT_EQ(shard["primary"], nullptr) << "the shard serves";
+    EXPECT_THAT(shard["reason"].dump(), HasSubstr("crpc shard recover"));
+  }
+
+  /// `save_store` runs between the creation and the first start.
+  void check_restored_first_record(const std::function<void()>& save_store,
+                                   const std::function<void()>& restore_store) {
+    ASSERT_EQ(run_tool("cluster create", format_shard(0)).exit_code, 0);
+    save_store();
+    start_replicas();
+    run_load();
+    replicas.clear();
+    restore_store();
+    start_replicas();
+    expect_refusal("the store was restored from a backup");
+    EXPECT_THAT(recover_shard().value("possible_loss", ""), HasSubstr("all data is lost"));
+    const std::uint64_t update_count = run_load();
+    EXPECT_EQ(count_updates(), update_count);
+    replicas.clear();
+  }
+};
+
+class RestoredDirectoriesTest : public RestoredBackupTest,
+                                public ::testing::WithParamInterface<const char*> {};
+
+TEST_P(RestoredDirectoriesTest, RecentCopiesNeedARecovery) {
+  has_disks = true;
+  start_shard();
+  const std::uint64_t saved_update_count = run_load();
+  back_up_directories();
+  run_load();
+  replicas.clear();
+  run_for_each_directory(GetParam());
+  start_replicas();
+  expect_refusal("has restarted on a copy of its data directory");
+  recover_shard();
+  EXPECT_EQ(count_updates(), saved_update_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachTool, RestoredDirectoriesTest,
+                         ::testing::Values("rm -r $d && mv $d.backup $d", "rm -r $d && cp -a $d.backup $d",
+                                           "cp -a $d.backup/. $d", "cp $d.backup/* $d",
+                                           "rsync -a --delete $d.backup/ $d",
+                                           "rsync -a --inplace --delete $d.backup/ $d",
+                                           "tar -C $d.backup -c . | tar -C $d -x --overwrite"));
+
+TEST_F(RestoredBackupTest, RenamedDirectoriesWithNewPermissionsStartAfterACrash) {
+  has_disks = true;
+  start_shard();
+  const std::uint64_t update_count = run_load();
+  replicas.clear();
+  run_for_each_directory(
+      "mv $d $d.moved && ln -s $d.moved $d && chmod -R g+rw $d.moved store && chown -R $(id -u) $d.moved "
+      "store");
+  start_replicas();
+  EXPECT_EQ(count_updates(), update_count);
+}
+
+TEST_F(RestoredBackupTest, CopiesStartAfterACleanStopButOnlyOnce) {
+  has_disks = true;
+  start_shard();
+  const std::uint64_t update_count = run_load();
+  stop_replicas_cleanly();
+  back_up_directories();
+  const std::string restore_command = "rm -r $d && cp -r $d.backup $d";
+  run_for_each_directory(restore_command);
+  start_replicas();
+  EXPECT_EQ(count_updates(), update_count);
+
+  run_load();
+  stop_replicas_cleanly();
+  run_for_each_directory(restore_command);
+  start_replicas();
+  expect_refusal("the data directories are outdated");
+}
+
+TEST_F(RestoredBackupTest, FirstRecordInARestoredDirectoryStoreCreatesNoShard) {
+  const std::string path = directory.get_path("store");
+  check_restored_first_record([&] { run_shell_command(fmt::format("cp -a {0} {0}.backup", path)); },
+                              [&] { run_shell_command(fmt::format("cp -a {0}.backup/. {0}", path)); });
+}
+
+TEST_F(RestoredBackupTest, FirstRecordInARestoredEtcdSnapshotCreatesNoShard) {
+  EtcdCluster etcd;
+  store = etcd.get_location();
+  check_restored_first_record([&] { etcd.save_snapshot(); }, [&] { etcd.restore_snapshot(); });
+}
+
+TEST(EtcdStore, StoreIdSurvivesRestartsAndCompactionButNoRewrittenKey) {
+  EtcdCluster etcd;
+  const auto store = replication::open_store(etcd.get_location(), {.retained_revisions = 30});
+  replication::ShardRecord record =
+      replication::create_cluster(*store, "bank", make_shard_addresses(1)).at(0);
+  const replication::ShardRecord first_record = record;
+  etcd.run_etcdctl("get /crpc/ --rev=2");
+  for (int count = 0; count < 150; ++count) record = raise_epoch(*store, "bank", record).records.at(0);
+  EXPECT_THROW(etcd.run_etcdctl("get /crpc/ --rev=2"), Error) << "the history is not compacted";
+  for (std::size_t index = 0; index < EtcdCluster::kMemberCount; ++index) etcd.kill_member(index);
+  for (std::size_t index = 0; index < EtcdCluster::kMemberCount; ++index) etcd.start_member(index);
+  etcd.wait_until_available();
+  EXPECT_EQ(read_shard(*store, "bank").store_id, record.store_id);
+
+  const TemporaryDirectory directory;
+  write_whole_file(directory.get_path("record"), replication::detail::encode_record(first_record));
+  etcd.run_etcdctl("put /crpc/bank/shard-00000 <" + directory.get_path("record"));
+  const replication::StoreReply reply = read_shard(*store, "bank");
+  EXPECT_EQ(reply.records.at(0), first_record);
+  EXPECT_NE(reply.store_id, record.store_id);
+}
+
+}  // namespace
+}  // namespace crpc::test

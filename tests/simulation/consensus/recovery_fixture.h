@@ -1,0 +1,53 @@
+// Restarts of a whole shard from copies and snapshots of its disks.
+
+#pragma once
+
+#include "simulation/consensus/shard_fixture.h"
+
+namespace crpc::replication::detail::simulation {
+
+class ShardRecoveryTest : public ShardFixture {
+ protected:
+  void start_all_processes() {
+    for (const std::size_t node_index : {kA, kB, kC}) shard->start_process(node_index);
+  }
+  void cut_all_power() {
+    for (const std::size_t node_index : {kA, kB, kC}) cut_power(node_index);
+  }
+  std::vector<DiskImage> save_all_disks() {
+    std::vector<DiskImage> images;
+    for (const std::size_t node_index : {kA, kB, kC})
+      images.push_back(shard->get_disk(node_index).save_image());
+    return images;
+  }
+  void restart_from_copies(const std::vector<DiskImage>& images) {
+    cut_all_power();
+    for (const std::size_t node_index : {kA, kB, kC})
+      shard->get_disk(node_index).restore_image(images[node_index]);
+    start_all_processes();
+  }
+  /// As snapshots of the disks, which only the record's commit position exposes.
+  void restart_from_images(const std::vector<DiskImage>& images) {
+    cut_all_power();
+    for (const std::size_t node_index : {kA, kB, kC})
+      shard->get_disk(node_index).roll_back_to_image(images[node_index]);
+    start_all_processes();
+  }
+  void stop_cleanly() {
+    shard->get_process(wait_for_primary())->store_final_commit();
+    cut_all_power();
+    wait_until([&] { return shard->get_stored_record().value().is_commit_final; });
+  }
+  void expect_refusal_until_recovery(const std::string& reason) {
+    run_for(seconds(3));
+    EXPECT_EQ(shard->find_primary(), std::nullopt);
+    for (const std::size_t node_index : {kA, kB, kC})
+      EXPECT_THAT(get_status(node_index).refusal_reason,
+                  ::testing::AllOf(HasSubstr(reason), HasSubstr("crpc shard recover")));
+    shard->expect_lossy_recovery();
+    EXPECT_EQ(get_consensus(kA).request_recovery(), "");
+    expect_convergence();
+  }
+};
+
+}  // namespace crpc::replication::detail::simulation

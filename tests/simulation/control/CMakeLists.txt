@@ -1,0 +1,1 @@
+crpc_add_test(control_test crpc_control_scenarios)

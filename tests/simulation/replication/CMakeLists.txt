@@ -1,0 +1,6 @@
+add_library(replica_test_support STATIC bank_cluster.cc bank_workload.cc fault_schedule.cc history_checker.cc
+                                        replication_seed.cc)
+target_include_directories(replica_test_support PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(replica_test_support PUBLIC crpc::replication_testing fmt::fmt)
+
+crpc_add_test(replication_simulation_test replica_test_support)

@@ -1,0 +1,31 @@
+#include "simulation/replication/replication_seed.h"
+
+#include <gtest/gtest.h>
+
+namespace crpc::simulation {
+namespace {
+
+constexpr std::uint64_t kSeedsPerTest = 8;
+
+class ReplicationSeedTest : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(ReplicationSeedTest, KeepsThePromisesUnderRandomFaults) {
+  for (std::uint64_t seed = GetParam() * kSeedsPerTest; seed < (GetParam() + 1) * kSeedsPerTest; ++seed)
+    EXPECT_EQ(run_replication_seed(seed).violation, "")
+        << "crpc-simulate --replication --trace --seed " << seed;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationSeedTest, ::testing::Range<std::uint64_t>(0, 5));
+
+TEST(ReplicationSeedReplayTest, SameSeedGivesTheSameDatagrams) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed)
+    EXPECT_EQ(run_replication_seed(seed).digest, run_replication_seed(seed).digest) << seed;
+}
+
+TEST(ReplicationSeedReplayTest, IsolationOfProcessesChangesNoDatagram) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed)
+    EXPECT_EQ(run_replication_seed(seed).digest, run_replication_seed_without_isolation(seed).digest) << seed;
+}
+
+}  // namespace
+}  // namespace crpc::simulation

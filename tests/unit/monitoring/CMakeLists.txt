@@ -1,0 +1,1 @@
+crpc_add_test(monitoring_test)

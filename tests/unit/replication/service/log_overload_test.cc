@@ -1,0 +1,154 @@
+// A shard whose log thread is the bottleneck.
+
+#include "unit/replication/service/shard_fixture.h"
+
+namespace crpc::replication::test {
+namespace {
+
+struct OverloadCase {
+  Duration command_time;
+  /// The offered load, as a multiple of the capacity.
+  double load;
+  Duration timeout;
+};
+
+void PrintTo(const OverloadCase& value, std::ostream* output) {
+  *output << value.command_time / 1us << " us, load " << value.load << ", timeout " << value.timeout / 1ms
+          << " ms";
+}
+
+class LogOverloadTest : public ShardFixture, public ::testing::WithParamInterface<OverloadCase> {};
+
+TEST_P(LogOverloadTest, TheShardKeepsItsPrimaryAndItsGoodput) {
+  constexpr Duration kRunTime = 2s;
+  constexpr std::size_t kClientCount = 10;
+  constexpr int kBurstSize = 16;
+  const Duration command_time = GetParam().command_time;
+  const double load = GetParam().load;
+  const Duration timeout = GetParam().timeout;
+  configure_replica = [this, command_time](ListReplica& application) {
+    application.machine.command_hook = [this, command_time](Operation&) {
+      consume_log_thread_time(command_time);
+      return true;
+    };
+  };
+  start_shard();
+  std::vector<Session> sessions;
+  for (std::size_t index = 0; index < kClientCount; ++index) {
+    const ShardedSessionOptions session_options{.session = {.slot_count = 1024}};
+    sessions.push_back(
+        ShardedSession(simulation.add_client().get_endpoint(), cluster->get_seeds(), "list", session_options)
+            .get_shard(0));
+  }
+  const auto counts = std::make_shared<std::map<Execution, double>>();
+  const auto burst_interval = std::chrono::duration_cast<Duration>(kBurstSize * command_time / load);
+  const std::int64_t burst_count = kRunTime / burst_interval;
+  for (std::int64_t burst = 0; burst < burst_count; ++burst) {
+    for (int index = 0; index < kBurstSize; ++index) {
+      sessions[burst % kClientCount].call(
+          kAppendMethod, as_bytes("x"), {.timeout = timeout},
+          [counts](const CallResult& result) { ++(*counts)[result.execution]; });
+    }
+    simulation.run_for(burst_interval);
+  }
+  const double capacity = static_cast<double>(kRunTime / command_time);
+  const double goodput = (*counts)[Execution::kExecuted] / capacity;
+  simulation.run_for(timeout);
+  const double unknown_share = (*counts)[Execution::kUnknown] / static_cast<double>(burst_count * kBurstSize);
+  EXPECT_GT(goodput, 0.8 * std::min(load, 1.0));
+  EXPECT_LT(unknown_share, 0.01);
+  if (load < 1) {
+    EXPECT_EQ((*counts)[Execution::kNotExecuted], 0);
+  }
+  EXPECT_EQ(get_replica(0).get_status().epoch, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, LogOverloadTest,
+                         ::testing::Values(OverloadCase{20us, 0.9, 20ms}, OverloadCase{20us, 2, 20ms},
+                                           OverloadCase{20us, 2, 200ms}, OverloadCase{20us, 3, 1s},
+                                           OverloadCase{100us, 10, 100ms}, OverloadCase{100us, 5, 1s},
+                                           OverloadCase{1ms, 3, 1s}));
+
+class LongOperationTest : public ShardFixture {
+ protected:
+  /// The input of an operation is its duration in milliseconds.
+  LongOperationTest() {
+    configure_replica = [this](ListReplica& application) {
+      application.machine.command_hook = application.machine.query_hook = [this](Operation& operation) {
+        consume_log_thread_time(std::stoi(std::string(as_text(operation.get_input()))) * 1ms);
+        return false;
+      };
+    };
+  }
+};
+
+TEST_F(LongOperationTest, ALongQueryIsAnsweredWithoutATakeover) {
+  start_shard();
+  EXPECT_EQ(append_item("0"), "1");
+  EXPECT_EQ(call_method(session, kListMethod, "300"), "0");
+  EXPECT_EQ(append_item("0"), "2");
+  EXPECT_EQ(get_replica(1).get_status().epoch, 1);
+  EXPECT_EQ(get_replica(0).get_statistics().queries_run, 1);
+}
+
+TEST_F(LongOperationTest, LongCommandsGetTheirResults) {
+  start_shard();
+  for (int index = 1; index <= 10; ++index) EXPECT_EQ(append_item("200"), std::to_string(index));
+  EXPECT_EQ(get_replica(1).get_status().epoch, 1);
+}
+
+TEST_F(LongOperationTest, ARollingRestartWaitsForTheReplayOfLongCommands) {
+  options.replica.data_directory = "data";
+  start_shard();
+  // A replica answers between the long commands of its replay, and so becomes a member.
+  for (int round = 0; round < 3; ++round) {
+    for (int count = 0; count < 150; ++count) append_item("1");
+    EXPECT_EQ(append_item("400"), std::to_string(151 * (round + 1)));
+    simulation.run_for(1s);
+  }
+  Duration longest_latency{};
+  const auto call_until = [&](const std::function<bool()>& condition) {
+    for (int count = 0; !condition(); ++count) {
+      ASSERT_LT(count, 10'000);
+      const TimePoint start_time = simulation.get_time();
+      EXPECT_THAT(append_item("0"), ::testing::Not(HasSubstr("/")));
+      longest_latency = std::max(longest_latency, simulation.get_time() - start_time);
+      simulation.run_for(1ms);
+    }
+  };
+  for (const std::size_t index : {1, 2, 0, 1, 2, 0}) {
+    get_replica(index).start_drain();
+    call_until([&] { return get_replica(index).can_be_spared(); });
+    get_node(index).restart();
+    call_until([&] { return get_replica(index).is_ready(); });
+  }
+  EXPECT_LT(longest_latency / 1ms, options.replica.election_timeout / 1ms);
+}
+
+TEST_F(LongOperationTest, APrimaryHandsOverAlthoughItsBackupsNeverCatchUp) {
+  start_shard();
+  const auto offer_overload = [&](int millisecond_count) {
+    for (int count = 0; count < millisecond_count; ++count) {
+      start_call(session, kAppendMethod, "2");
+      simulation.run_for(1ms);
+    }
+  };
+  for (const std::size_t index : {1, 2}) {
+    get_node(index).consume_cpu_time(300ms, 1);
+    offer_overload(400);
+  }
+  get_replica(0).start_drain();
+  offer_overload(3000);
+  EXPECT_GT(get_replica(1).get_status().epoch, 1);
+}
+
+TEST_F(LongOperationTest, AHungPrimaryIsReplaced) {
+  start_shard();
+  start_call(open_plain_session(0), kListMethod, "60000");
+  simulation.run_for(4900ms);
+  EXPECT_EQ(get_replica(1).get_status().epoch, 1);
+  EXPECT_EQ(append_item("0"), "1");
+}
+
+}  // namespace
+}  // namespace crpc::replication::test

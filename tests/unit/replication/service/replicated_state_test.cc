@@ -1,0 +1,199 @@
+// The format of entries and snapshots, and the snapshot jobs on real threads.
+
+#include "replication/service/replicated_state.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <thread>
+
+#include "replication/service/checksum.h"
+#include "replication/service/snapshot_job.h"
+#include "unit/replication/service/list_machine.h"
+
+namespace crpc::replication::test {
+namespace {
+
+using detail::ByteBuffer;
+using detail::RecordKind;
+using ::testing::HasSubstr;
+
+/// A ReplicatedState with what it needs.
+struct StateHolder {
+  /// Returns the kind of each result.
+  std::vector<detail::ResultKind> apply_record(RecordKind kind, detail::ConnectionHandle handle,
+                                               ByteView body) {
+    ByteBuffer entry;
+    entry.append_value(detail::EntryHeader{detail::kEntryVersion, 1234});
+    detail::append_record(entry, kind, handle, body);
+    ByteBuffer results;
+    state.apply_records(state.begin_entry(entry.get_view()), results);
+    std::vector<detail::ResultKind> kinds;
+    for (detail::FieldReader reader(results.get_view()); !reader.is_finished();)
+      kinds.push_back(detail::read_result(reader).kind);
+    return kinds;
+  }
+  static ByteBuffer encode_command(const detail::RunHeader& run, std::string_view input) {
+    ByteBuffer body;
+    body.append_value(run);
+    body.append_value(detail::OperationHeader{static_cast<std::uint32_t>(input.size()), 0, 1});
+    body.append_value(std::uint64_t{kAppendMethod});
+    body.append_bytes(as_bytes(input));
+    return body;
+  }
+  detail::ResultKind apply_command(detail::ConnectionHandle handle, const detail::RunHeader& run,
+                                   std::string_view input) {
+    return apply_record(RecordKind::kCalls, handle, encode_command(run, input).get_view()).at(0);
+  }
+  void open_connection() { apply_record(RecordKind::kOpen, 0, detail::SecretDigest{}); }
+
+  std::string write_snapshot() {
+    const auto source = detail::start_snapshot_source(context);
+    for (std::string bytes;; std::this_thread::yield()) {
+      const std::optional<detail::SnapshotChunk> chunk = source->take_chunk();
+      if (chunk) bytes += as_text(chunk->data.bytes);
+      if (chunk && chunk->is_last) return bytes;
+    }
+  }
+  /// Returns the failure, or an empty string.
+  std::string read_snapshot(std::string_view bytes, std::size_t chunk_bytes = 100'000) {
+    failure = {};
+    std::future<std::string> future = failure.get_future();
+    const auto sink = detail::start_snapshot_sink(context);
+    for (bool is_last = false; future.wait_for(Duration::zero()) != std::future_status::ready;
+         std::this_thread::yield()) {
+      if (sink->is_finished()) return "";
+      const std::string_view chunk = bytes.substr(0, chunk_bytes);
+      if (is_last || !sink->offer_chunk({{{}, as_bytes(chunk)}, chunk.size() == bytes.size()})) continue;
+      bytes.remove_prefix(chunk.size());
+      is_last = bytes.empty();
+    }
+    return future.get();
+  }
+
+  ListMachine machine;
+  ReplicaStatistics statistics;
+  detail::ReplicatedState state{machine, statistics};
+  std::promise<std::string> failure;
+  detail::SnapshotContext context{
+      state, statistics, true, {}, [] {}, [this](const std::string& reason) { failure.set_value(reason); },
+      {}};
+};
+
+std::string make_small_snapshot() {
+  StateHolder holder;
+  holder.open_connection();
+  holder.apply_command(1, {5, 3}, "abc");
+  holder.apply_record(RecordKind::kResolve, 1, detail::SecretDigest{});
+  return holder.write_snapshot();
+}
+
+// Data directories hold both, so a change of these values needs new versions and code that reads the old
+// ones.
+TEST(ReplicatedStateTest, TheFormatOfVersion1IsFixed) {
+  const std::string snapshot = make_small_snapshot();
+  EXPECT_EQ(snapshot.size(), 268);
+  EXPECT_EQ(detail::extend_checksum(0, as_bytes(snapshot).first(snapshot.size() - 16)),
+            10255236980166308180U);
+}
+
+// A primary applies an entry batch by batch, and a backup at once.
+TEST(ReplicatedStateTest, TheChecksumCoversOnlyTheResultsOfCommandsHoweverAnEntryIsDivided) {
+  ByteBuffer entry;
+  entry.append_value(detail::EntryHeader{detail::kEntryVersion, 1234});
+  StateHolder whole;
+  StateHolder divided;
+  for (StateHolder* holder : {&whole, &divided}) {
+    holder->machine.command_hook = [holder, &whole](Operation& command) {
+      if (as_text(command.get_input()) != "decline") return false;
+      command.decline(holder == &whole ? "one message" : "a different message");
+      return true;
+    };
+  }
+  for (const std::string_view input : {"a", "decline", "b", "c"}) {
+    const ByteBuffer body = StateHolder::encode_command({}, input);
+    detail::append_record(entry, RecordKind::kCalls, detail::kNoConnection, body.get_view());
+    if (input == "a") detail::append_record(entry, RecordKind::kOpen, 0, detail::SecretDigest{});
+    if (input == "b") detail::append_record(entry, RecordKind::kCalls, 99, body.get_view());
+    const std::uint64_t previous_checksum = divided.state.get_checksum();
+    divided.apply_command(detail::kNoConnection, {}, input);
+    EXPECT_NE(divided.state.get_checksum(), previous_checksum);
+  }
+  ByteBuffer results;
+  whole.state.apply_records(whole.state.begin_entry(entry.get_view()), results);
+  EXPECT_EQ(whole.state.get_checksum(), divided.state.get_checksum());
+}
+
+TEST(ReplicatedStateTest, ASnapshotRestoresEverythingInAnyChunks) {
+  const std::string snapshot = make_small_snapshot();
+  for (const std::size_t chunk_bytes : {1, 7, 4096}) {
+    StateHolder holder;
+    holder.open_connection();
+    holder.open_connection();
+    holder.apply_command(2, {}, "replaced");
+    ASSERT_EQ(holder.read_snapshot(snapshot, chunk_bytes), "");
+    EXPECT_EQ(holder.write_snapshot(), snapshot);
+    EXPECT_EQ(holder.machine.join_items(), "abc");
+    EXPECT_EQ(holder.apply_command(1, {6, 3}, "late"), detail::ResultKind::kRejection);
+    EXPECT_EQ(holder.state.get_time().time_since_epoch().count(), 1234);
+  }
+}
+
+TEST(ReplicatedStateTest, ALargeSnapshotStreamsThroughAFewChunks) {
+  StateHolder source;
+  for (char letter = 'a'; letter < 'u'; ++letter) source.machine.items.emplace_back(1'000'003, letter);
+  {
+    const auto abandoned = detail::start_snapshot_source(source.context);
+    while (!abandoned->take_chunk()) std::this_thread::yield();
+    EXPECT_TRUE(source.context.is_state_lent);
+  }
+  EXPECT_FALSE(source.context.is_state_lent);
+  EXPECT_LT(source.statistics.snapshot_bytes_written, 12 << 20);
+  StateHolder recipient;
+  ASSERT_EQ(recipient.read_snapshot(source.write_snapshot()), "");
+  EXPECT_TRUE(recipient.machine.items == source.machine.items);
+}
+
+TEST(ReplicatedStateTest, EveryDamagedSnapshotIsRefused) {
+  const std::string snapshot = make_small_snapshot();
+  StateHolder holder;
+  for (std::size_t index = 0; index < snapshot.size(); ++index) {
+    std::string damaged = snapshot;
+    damaged[index] ^= 1;
+    EXPECT_NE(holder.read_snapshot(damaged), "") << index;
+    EXPECT_NE(holder.read_snapshot(snapshot.substr(0, index)), "") << index;
+  }
+  EXPECT_THAT(holder.read_snapshot(snapshot + "x"), HasSubstr("did not read exactly"));
+  std::string later_version = snapshot;
+  later_version[16] = 2;
+  EXPECT_THAT(holder.read_snapshot(later_version),
+              HasSubstr("format version 2, but this release reads only version 1"));
+}
+
+TEST(ReplicatedStateTest, AnEntryOfALaterFormatIsAnError) {
+  StateHolder holder;
+  const detail::EntryHeader header{2, 0};
+  EXPECT_THAT([&] { holder.state.begin_entry(std::as_bytes(std::span(&header, 1))); },
+              ::testing::ThrowsMessage<Error>(HasSubstr("format version 2")));
+  EXPECT_THROW(holder.apply_record(RecordKind{99}, 0, {}), Error);
+  EXPECT_THROW(holder.apply_record(RecordKind::kCalls, 0, as_bytes("short")), Error);
+}
+
+TEST(ReplicatedStateTest, UnacknowledgedRecordsAreBounded) {
+  StateHolder holder;
+  holder.machine.command_hook = [](Operation&) { return true; };
+  holder.open_connection();
+  holder.open_connection();
+  const std::string input(std::size_t{4} << 20, 'x');
+  std::uint64_t sequence = 0;
+  while (holder.apply_command(1, {sequence, 0}, input) == detail::ResultKind::kSuccess)
+    ASSERT_LT(++sequence, 100);
+  EXPECT_EQ(sequence, 64);
+  EXPECT_EQ(holder.apply_command(2, {0, 0}, "other connection"), detail::ResultKind::kSuccess);
+  EXPECT_EQ(holder.apply_command(1, {sequence + 1, sequence + 1}, "acknowledging"),
+            detail::ResultKind::kSuccess);
+  EXPECT_LT(holder.state.get_record_bytes(), 200);
+}
+
+}  // namespace
+}  // namespace crpc::replication::test
