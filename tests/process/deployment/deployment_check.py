@@ -18,7 +18,7 @@ NAMESPACE_COMMAND = ["unshare", "--user", "--map-root-user", "--net", "--pid", "
 def main() -> int:
     rules_path = ROOT / "deploy/alerts.yml"
     subprocess.run(["promtool", "check", "rules", rules_path], check=True)
-    subprocess.run(["promtool", "test", "rules", ROOT / "tests/process/deployment/alerts_test.yml"], check=True)
+    subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True)
     if subprocess.run([*NAMESPACE_COMMAND, "true"]).returncode != 0:
         print("SKIPPED: user namespaces are unavailable")
         return SKIP_EXIT_CODE

@@ -70,7 +70,7 @@ class PluginTest(unittest.TestCase):
     def test_accepts_editions(self) -> None:
         version = subprocess.check_output([sys.argv[1], "--version"], text=True).split()[1]
         if int(version.split(".")[0]) < 32:
-            self.skipTest(f"protoc {version} lacks edition 2024; tests/process/dependencies/run newest has it")
+            self.skipTest(f"protoc {version} lacks edition 2024; see tests/process/dependencies/run")
         for edition in 2023, 2024:
             source = format_service("Shard", "Debit").replace('syntax = "proto3"', f'edition = "{edition}"')
             with generate_stubs(source) as directory:
