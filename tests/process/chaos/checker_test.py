@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import struct
 import subprocess
 import tempfile
@@ -329,10 +330,11 @@ class ShardTest(RecordTestCase):
         self.resolutions = [Row(3, "ok", "executed", 0, 200, delta=-2, balance=10_003),
                             Row(4, "cancelled", "not_executed"), Row(5, "cancelled", "not_executed")]
         self.digests = [11, 11, 11]
+        self.client_names = ["."]
         self.wire_findings: dict[str, Any] = {"violations": {}, "examples": {}, "counts": {}, "maxima": {}}
 
     def check_record(self) -> dict[str, Any]:
-        manifest = {"clients": ["."], "shards": [{"balance_digests": self.digests}],
+        manifest = {"clients": self.client_names, "shards": [{"balance_digests": self.digests}],
                     "wire_findings": self.wire_findings}
         (self.directory / "manifest.json").write_text(json.dumps(manifest))
         return run_checker("check-shards", self.directory)
@@ -348,6 +350,25 @@ class ShardTest(RecordTestCase):
     def test_reports_stale_lookup(self) -> None:
         self.history[6].balance = 10_005
         self.assert_violations("wrong_balance")
+
+    def test_orders_clients_by_their_clock_probes(self) -> None:
+        """A second client reads the initial balance at 5 s of its own clock."""
+        self.write_record()
+        self.client_names.append("remote")
+        remote = self.directory / "remote"
+        remote.mkdir()
+        for name in ("client.json", "delays.csv"):
+            shutil.copy(self.directory / name, remote)
+        (remote / "totals.json").touch()
+        (remote / "resolutions.csv").write_text(HEADER)
+        lookup = Row(1, "ok", "executed", 5000, 5001, balance=10_000)
+        (remote / "history.csv").write_text(HEADER + lookup.format_line())
+        # The first credit is confirmed at 11 ms of the reference clock.
+        for probe_ms, expected_names in (((4998, 3, 4999), []), ((4998, 20, 4999), ["wrong_balance"]),
+                                         ((4980, 20, 5010), [])):
+            row = ",".join(str(value * MILLISECOND) for value in probe_ms)
+            (remote / "clock.csv").write_text(f"sent_ns,reference_ns,received_ns\n{row}\n")
+            self.assert_violations(*expected_names)
 
     def test_reports_finding_of_the_wire_audit(self) -> None:
         self.wire_findings["violations"] = {"early_watermark": 1}

@@ -4,6 +4,7 @@
 
 #include "checker/balance_model.h"
 #include "checker/client_history.h"
+#include "checker/clock_record.h"
 #include "checker/linearizability_check.h"
 
 namespace chaos {
@@ -18,7 +19,8 @@ struct ClientEvent {
 
 using ShardEvents = std::vector<ClientEvent>;
 
-void add_client_events(const ClientHistory& history, std::vector<ShardEvents>& shards) {
+void add_client_events(const ClientHistory& history, const ClockRecord& clock,
+                       std::vector<ShardEvents>& shards) {
   for (std::size_t index = 0; index < history.calls.size(); ++index) {
     const CallRecord& call = history.calls[index];
     if (call.completion == Execution::kNoRow || call.get_final_execution() == Execution::kNotExecuted)
@@ -26,11 +28,11 @@ void add_client_events(const ClientHistory& history, std::vector<ShardEvents>& s
     WireEvent event{.call_id = make_call_id(history.client_id, index), .account = call.account};
     event.delta = call.delta;
     ShardEvents& events = shards.at(call.server_index);
-    events.push_back({call.issued_ns, event, call.has_response});
+    events.push_back({clock.compute_earliest_ns(call.issued_ns), event, call.has_response});
     if (!call.has_response) continue;
     event.balance = call.balance;
     event.is_response = true;
-    events.push_back({call.response_ns, event, true});
+    events.push_back({clock.compute_latest_ns(call.response_ns), event, true});
   }
 }
 
@@ -67,7 +69,7 @@ Findings check_shard_record(const Path& directory) {
   std::uint64_t client_digest = 0;
   for (const std::string name : manifest.at("clients")) {
     const ClientHistory history = check_client_history(directory / name, findings);
-    add_client_events(history, shards);
+    add_client_events(history, ClockRecord(directory / name / "clock.csv"), shards);
     client_digest += history.balance_digest;
   }
 
