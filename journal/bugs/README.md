@@ -13,11 +13,11 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Redundant copies of a burst took no credits](burst-copies-exceed-credits.md)
 - [1% loss cost a `when_all` loop a third of its rate](burst-loop-under-loss.md)
 - [Losses fail or delay a few calls on some seeds](consecutive-losses.md)
-- [Open: after one spike, no deferred call succeeded again](deferred-calls-stay-collapsed.md)
+- [After one spike, no deferred call succeeded again](deferred-calls-stay-collapsed.md)
 - [Copies do not cover the outcomes of deferred calls](deferred-fan-out-under-loss.md)
 - [Sixteen deferred large requests block all others of a session](deferred-large-requests-block-session.md)
 - [An overloaded deferred method with 1 MB requests had no goodput](deferred-long-requests-collapse.md)
-- [Open: congestion control did not limit deferred or withheld responses](deferred-responses-overflow-queue.md)
+- [Congestion control did not limit deferred or withheld responses](deferred-responses-overflow-queue.md)
 - [The responses of deferred large requests took every slot](deferred-responses-take-all-slots.md)
 - [After a spike of large responses, a retrying session failed every call](expired-pulls-go-first.md)
 - [Unrelated open calls disable the copies of a fan-out](fan-out-beside-pending-calls.md)
@@ -49,13 +49,13 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A steady overload of requests ended a tenth of the calls as unknown](shedding-oscillates.md)
 - [A response yielded for its whole timeout to one with a longer timeout](short-response-yields-to-long.md)
 - [Responses of 64 KiB had no overload control](short-responses-collapse.md)
-- [Open: calls with a short timeout get a feasible burst of their session refused](short-timeouts-shed-burst.md)
+- [Calls with a short timeout get a feasible burst of their session refused](short-timeouts-shed-burst.md)
 - [An overload of 64 KiB transfers from 40 connections lost its goodput](short-transfers-of-many-connections.md)
 - [Fixed: the load generator reported 100% failures at full goodput](slow-calls-count-as-all-failed.md)
 - [A handler of 2 s reset its parallel connection](slow-handler-resets-parallel-connection.md)
 - [An incast on a slow link times calls out](slow-link-incast.md)
 - [Slow readers throttled a transfer on another link](slow-readers.md)
-- [Open: one simulator seed misses the liveness limit](slow-resolution-without-shared-credits.md)
+- [One simulator seed misses the liveness limit](slow-resolution-without-shared-credits.md)
 - [Responses of a slow server starved those of fast servers](slow-server-holds-pull-limit.md)
 - [The slowest request of a burst was refused although it could finish](slowest-request-refused.md)
 - [Small calls waited for a transfer of a higher priority](small-call-waits-for-transfer.md)
@@ -66,7 +66,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A dead client's transfer kept an idle server refusing all transfers](stalled-transfer-prolongs-overload.md)
 - [After heavy loss, a cancellation waited for over 20 s](unlimited-ack-gap.md)
 - [A transfer paused for hours after an RTT probe](unlimited-probe-gap.md)
-- [Open: an overload of the worker pool ends early behind a slower link](worker-overload-ends-early.md)
+- [An overload of the worker pool ends early behind a slower link](worker-overload-ends-early.md)
 - [Workers ran queued calls whose responses could not be kept](worker-queue-loses-responses.md)
 - [Large responses did not recover with little response memory](yielded-response-holds-credits.md)
 
@@ -91,7 +91,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 
 ## Keys and handshakes
 
-- [Open: another client takes the entry of a blocked connection](blocked-connection-loses-entry.md)
+- [Another client takes the entry of a blocked connection](blocked-connection-loses-entry.md)
 - [At `max_connections`, a blocked handler made the server refuse a connected client](blocked-socket-loses-entry.md)
 - [A blocked task called under a dropped key](blocked-task-uses-dropped-key.md)
 - [A client with many keys got a false `authentication_failed`](client-with-many-keys.md)
@@ -196,7 +196,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Twelve streams of 4 MiB messages broke with `queue_full`](full-client-queue-breaks-stream.md)
 - [An idle stream outlived its connection](idle-stream-outlives-connection.md)
 - [Renaming a key broke a stream, and its successor applied entries twice](key-rename-breaks-stream.md)
-- [Open: an overload of requests beside a stream ends as `unknown`](overload-beside-stream-ends-unknown.md)
+- [An overload of requests beside a stream ends as `unknown`](overload-beside-stream-ends-unknown.md)
 - [An idle stream that the server kept refusing never ended](refused-idle-stream.md)
 - [The documented epoch check let an old primary end the new one's stream](refused-open-ends-stream.md)
 - [A stream outlived its successor after its key was renamed and dropped](renamed-and-dropped-key-keeps-stream.md)
@@ -253,7 +253,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [The statistics of a stopped server lacked its last answers](final-statistics.md)
 - [Python misreported two kinds of value out of range](python-argument-ranges.md)
 - [Python: calls ran after `close` while another thread changed the keys](python-close-during-rotation.md)
-- [Open: Python: an inherited event loop uses a whole core in the child](python-forked-loop-spins.md)
+- [Python: an inherited event loop uses a whole core in the child](python-forked-loop-spins.md)
 - [Python: Ctrl-C during a submission did not cancel the call](python-interrupt-skips-cancel.md)
 - [A stale address moved one service's metrics to another's label](stale-address-relabels-metrics.md)
 - [`crpc stats` is refused at the server's memory limit](stats-at-memory-limit.md)
@@ -396,9 +396,9 @@ have since been replaced. The README lists [those that are open](../../README.md
 
 - [Slow callbacks end answered calls as `unknown`](answers-expire-in-the-socket.md)
 - [A call on an inspection connection ended unknown after a complete drain](call-on-inspection-connection.md)
-- [Open: a request that the network delays starts after its deadline](delayed-request-starts-late.md)
+- [A request that the network delays starts after its deadline](delayed-request-starts-late.md)
 - [Open: a late connection's limit ends too early](limits-of-late-connections.md)
-- [Open: a call after a key change can fail on the old connection](new-call-uses-old-connection.md)
+- [A call after a key change can fail on the old connection](new-call-uses-old-connection.md)
 - [Reclaiming queue space counts the calls of a lost connection](reclaim-evicts-returned-calls.md)
 - [A client named an abandoned connection after it had reconnected](stale-abandoned-connection.md)
 - [A few timeouts brought back the failure cost of an earlier outage](stale-failure-sample.md)

@@ -1,4 +1,6 @@
-# Open: another client takes the entry of a blocked connection
+# Another client takes the entry of a blocked connection
+
+Since fixed: `OtherClientDoesNotTakeTheEntryOfABlockedConnection` passes. The rest of this entry is from when it was open.
 
 **Found by** a model tester, as a gap in 5f258bd. 5f3382d refuses these calls even without another client.
 

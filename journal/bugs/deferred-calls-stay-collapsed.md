@@ -1,4 +1,6 @@
-# Open: after one spike, no deferred call succeeded again
+# After one spike, no deferred call succeeded again
+
+Since fixed by [counting late outcomes](../late-outcomes.md): `CallsSucceedAgainAfterASpike` passes. The rest of this entry is from when it was open.
 
 **Found by** a model tester. 40 clients made 3,000 worker-pool calls/s with 500-byte responses, 60% of a 20 Mbit/s link whose queue was longer than
 the timeout. After the load had doubled for 1 s, no call succeeded in the remaining 12 s.

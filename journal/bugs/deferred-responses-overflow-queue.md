@@ -1,4 +1,6 @@
-# Open: congestion control did not limit deferred or withheld responses
+# Congestion control did not limit deferred or withheld responses
+
+Since fixed by [counting late outcomes](../late-outcomes.md): `ManyClientsDoNotOverflowAShallowQueue` passes. The rest of this entry is from when it was open.
 
 **Found by** a model tester. 300 clients offered a replicated `crpc-ledger` 1.5 times what its 250 Mbit/s response link carried. The 64 KB queue dropped 70%,
 20,000 of a possible 54,000 calls/s succeeded, and a third ended as `unknown`.

@@ -1,4 +1,6 @@
-# Open: a request that the network delays starts after its deadline
+# A request that the network delays starts after its deadline
+
+Now a limit that the manual states, with its test in the suite `DocumentedLimitOfDeadlines`. The rest of this entry is from when it was open.
 
 **Found by** a model review of the documents. One page said that a late call never starts, and another that a delayed request can. The first sentence was then
 narrowed to lateness in the server, and a second model review objected that this weakened a promise.

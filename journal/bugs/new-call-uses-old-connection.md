@@ -1,4 +1,6 @@
-# Open: a call after a key change can fail on the old connection
+# A call after a key change can fail on the old connection
+
+Since fixed by [keeping the connection across a key change](../handshake.md): `CallAfterAKeyChangeAvoidsASilentConnection` and `CallAfterAKeyChangeUsesTheNewKey` pass. The rest of this entry is from when it was open.
 
 **Found by** a model reviewer, who restored two checks of 5f3382d. Both were shown only in the simulation.
 

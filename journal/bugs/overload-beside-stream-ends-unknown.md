@@ -1,4 +1,6 @@
-# Open: an overload of requests beside a stream ends as `unknown`
+# An overload of requests beside a stream ends as `unknown`
+
+Since fixed: `OverloadOfRequestsBesideABacklogLeavesFewUnknown` passes. The rest of this entry is from when it was open.
 
 **Found by** a model tester. A client sent 45 requests/s of 400 KB over a link that carries 28, beside a backlogged stream. Of about 350 calls, 1 to 3 succeeded and 143 to 154 ended as `unknown`.
 Without the stream, 227 to 229 succeeded and none was unknown. The release has the bug too.

@@ -1,4 +1,6 @@
-# Open: Python: an inherited event loop uses a whole core in the child
+# Python: an inherited event loop uses a whole core in the child
+
+Now a limit that the manual states, with the test `test_documented_limit_result_of_the_parent_does_not_wake_an_inherited_loop`. The rest of this entry is from when it was open.
 
 **Found by** a model tester. The release has the same code.
 

@@ -1,4 +1,6 @@
-# Open: calls with a short timeout get a feasible burst of their session refused
+# Calls with a short timeout get a feasible burst of their session refused
+
+Since fixed: `LateCallsWithShortTimeoutsShedNoFeasibleBurstOfTheirSession` passes. The rest of this entry is from when it was open.
 
 **Found by** a model tester. 5f3382d has it too.
 

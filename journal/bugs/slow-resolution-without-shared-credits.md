@@ -1,4 +1,6 @@
-# Open: one simulator seed misses the liveness limit
+# One simulator seed misses the liveness limit
+
+Now a limit that the manual states, with its test in the suite `DocumentedLimitOfCredits`. The rest of this entry is from when it was open.
 
 **Found by** the simulator, with seed 840527091: "call 119 has no resolution 20 s after the last fault".
 

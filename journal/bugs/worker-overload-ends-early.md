@@ -1,4 +1,6 @@
-# Open: an overload of the worker pool ends early behind a slower link
+# An overload of the worker pool ends early behind a slower link
+
+Since fixed: `OverloadedWorkersBehindASlowerLinkRunNoLateCall` passes. The rest of this entry is from when it was open.
 
 **Found by** a model tester, as a regression of 21162fc.
 
