@@ -12,7 +12,7 @@ import (
 // Status says how a call completed. A later library may return further values.
 type Status int32
 
-// The statuses of docs/operations.md.
+// The statuses of docs/troubleshooting.md.
 const (
 	StatusOK                   Status = C.CRPC_STATUS_OK
 	StatusTimeout              Status = C.CRPC_STATUS_TIMEOUT

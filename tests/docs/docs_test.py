@@ -14,6 +14,7 @@ OPTION_HEADERS = {
     "CallOptions": "call_options.h",
     "MethodOptions": "method_options.h",
     "RetryOptions": "retry.h",
+    "ReplicaOptions": "replication/replica.h",
     "ShardedSessionOptions": "replication/sharded_session.h",
     "StreamOptions": "stream_writer.h",
     "StreamLimits": "stream_handler.h",
@@ -96,31 +97,29 @@ class DocsTest(unittest.TestCase):
             | list_members("client.h", "ClientOptions"),
         )
 
-    def test_operations_lists_exactly_the_metrics(self) -> None:
+    def test_metrics_lists_exactly_those_of_endpoints(self) -> None:
         expected_names = set(re.findall(r"^  X\((\w+),", read_file("include/crpc/statistics.h"), re.M))
         expected_names = {name.replace("_nanoseconds", "_seconds") for name in expected_names}
         histograms = re.findall(r'write_histogram\("(\w+)"', read_file("src/api/prometheus.cc"))
         expected_names |= {f"{name}_seconds" for name in histograms}
-        rows = re.findall(r"^\|.*", read_section("operations.md", "Metrics"), re.MULTILINE)
+        rows = re.findall(r"^\|.*", read_section("metrics.md", "Servers and clients"), re.MULTILINE)
         self.assertEqual(set(re.findall(r"`(\w+)`", " ".join(rows))), expected_names)
 
-    def test_replication_lists_exactly_the_options_and_metrics(self) -> None:
-        options = list_row_names(read_section("replication.md", "ReplicaOptions"))
-        self.assertEqual(options, list_members("replication/replica.h", "ReplicaOptions"))
+    def test_metrics_lists_exactly_those_of_replicas(self) -> None:
         header = read_file("include/crpc/replication/replica_status.h")
         expected_names = {"commit_latency_seconds", *re.findall(r"^  X\((\w+),", header, re.MULTILINE)}
-        rows = re.findall(r"^\|.*", read_section("replication.md", "Metrics"), re.MULTILINE)
+        rows = re.findall(r"^\|.*", read_section("metrics.md", "Replicas"), re.MULTILINE)
         self.assertEqual(set(re.findall(r"`(\w+)`", " ".join(rows))), expected_names)
 
     def test_readme_has_the_compiled_counter(self) -> None:
         self.assertIn(read_section("replication.md", "A counter").split("```")[1], read_file("README.md"))
 
-    def test_operations_lists_exactly_the_error_statuses(self) -> None:
-        section = read_section("operations.md", "Troubleshooting by status")
+    def test_troubleshooting_lists_exactly_the_error_statuses(self) -> None:
+        section = read_section("troubleshooting.md", "Error statuses")
         self.assertEqual(list_row_names(section), list_enumerator_names("src/api/status.cc") - {"ok"})
 
-    def test_operations_lists_exactly_the_bottlenecks(self) -> None:
-        names = list_row_names(read_section("operations.md", "The connection dump")) - {"limited_by"}
+    def test_troubleshooting_lists_exactly_the_bottlenecks(self) -> None:
+        names = list_row_names(read_section("troubleshooting.md", "The connection dump")) - {"limited_by"}
         self.assertEqual(names, list_enumerator_names("src/api/connection_info.cc"))
 
     def test_readme_lists_exactly_the_known_issue_tests(self) -> None:

@@ -1,4 +1,4 @@
-// Causes each condition of the latency runbook in docs/operations.md, and reads the metrics that it names.
+// Causes each kind of latency in docs/troubleshooting.md, and reads the metrics that the page names.
 
 #include "unit/core/simulation_fixture.h"
 

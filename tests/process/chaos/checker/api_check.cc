@@ -17,7 +17,7 @@ struct StatusRule {
   int executions = kRefused;
 };
 
-/// The table "Troubleshooting by status" of docs/operations.md, by the value of crpc::Status.
+/// The table "Error statuses" of docs/troubleshooting.md, by the value of crpc::Status.
 constexpr auto kStatusRules = std::to_array<StatusRule>({{"ok", kRan},
                                                          {"timeout", kAny},
                                                          {"cancelled", kAny},
