@@ -103,10 +103,10 @@ struct SessionOptions {
   /// Required: the service_name that the server must state, or calls fail with Status::kWrongService.
   /// ServiceName::make_unnamed() accepts any server.
   ServiceName service_name{};
-  /// Sessions to one server share their connections only if this is equal. A further value gives independent
-  /// congestion control and, in a Client, the next thread, but smaller batches.
+  /// Sessions to one server share their connections only if this is equal. Several values spread the calls
+  /// over the threads of a Client, with independent congestion control but smaller batches.
   std::uint32_t connection_index = 0;
-  /// The slots, credits and queue limit apply to each address. A stream is never balanced, and a pinned or
+  /// The slots, credits and queue limit apply to each server. A stream is never balanced, and a pinned or
   /// sharded session needs kOrdered.
   BalancingPolicy balancing_policy = BalancingPolicy::kOrdered;
 };

@@ -34,8 +34,8 @@ class Credentials {
  public:
   Credentials() = default;
   Credentials(const ClusterKey& key) { add_key(key); }  // NOLINT(google-explicit-constructor)
-  /// New outgoing connections use the first key. Every key is accepted. Throws Error if a name is invalid,
-  /// or a key is uninitialized or listed under two names.
+  /// A server accepts every key. A client uses the first of its first eight that the server has. Throws Error
+  /// if a name is invalid, or a key is uninitialized or listed under two names.
   explicit Credentials(const std::vector<ClusterKey>& keys) {
     for (const ClusterKey& key : keys) add_key(key);
   }

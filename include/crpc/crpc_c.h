@@ -356,7 +356,7 @@ void crpc_result_destroy(crpc_result* result);
 
 typedef struct crpc_completion {
   uint64_t tag;
-  /* It is the second completion with this tag, which follows CRPC_EXECUTION_UNKNOWN if the call resolves. */
+  /* True for a call's second completion: the resolution that follows CRPC_EXECUTION_UNKNOWN. */
   bool is_resolution;
   crpc_status status;
   crpc_execution execution;
@@ -383,8 +383,8 @@ void crpc_completion_queue_destroy(crpc_completion_queue* queue);
 
 /* Returns the id of a named method, such as "bank.Shard/Debit". A numbered method's id is its number. */
 uint64_t crpc_derive_method_id(const char* method_name);
-/* As crpc_session_call, but the result goes to `queue` with `tag`, and with `resolves` its resolution too. A
- * `timeout_ns` other than 0 replaces that of `options`, which may be NULL. */
+/* As crpc_session_call, but the result goes to `queue` with `tag`. If `resolves` is true, so does the
+ * resolution of an unknown outcome. A nonzero `timeout_ns` replaces that of `options`, which may be NULL. */
 CRPC_NODISCARD crpc_submission crpc_session_submit(crpc_session* session, uint64_t method,
                                                    const void* request, size_t request_size,
                                                    int64_t timeout_ns, const crpc_call_options* options,

@@ -112,8 +112,8 @@ class Endpoint {
   TimePoint get_time() const;
   /// Returns the live numbers. Thread-safe.
   const Statistics& get_statistics() const;
-  /// Returns how long this server asks its clients to collect calls: zero unless it is
-  /// busy. A service can scale its own batching with it, such as a group commit.
+  /// Returns how long this server asks its clients to collect calls, which is zero unless it is busy. A
+  /// service can scale its own batching with it, such as a group commit.
   Duration get_batch_delay() const;
   std::vector<ConnectionInfo> list_connections() const;
 

@@ -87,7 +87,7 @@ struct EndpointOptions {
   /// If empty, warnings and errors go to standard error, without waiting for its reader.
   LogCallback log{};
   Interceptor interceptor{};
-  /// Required with `listen`: what this server holds, such as "balances/shard-7", or
+  /// Required with `listen`: the name that sessions must expect, such as "balances/shard-7", or
   /// ServiceName::make_unnamed(). Servers share a name only if any of them may run its calls.
   ServiceName service_name{};
   /// Gets the denied calls and wrong keys that `log` gets as warnings (docs/security.md).

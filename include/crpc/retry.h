@@ -25,8 +25,8 @@ struct RetryOptions {
   /// How long a call with an unknown outcome waits for its resolution, also beyond its deadline.
   SaturatingDuration resolution_timeout = std::chrono::seconds(1);
   /// Returns true for the methods whose second execution is harmless. Their calls are also repeated if the
-  /// connection ends while the outcome is unknown, as when the server restarts. It runs on the endpoint's
-  /// thread.
+  /// outcome is unknown and the connection ends, or the server is down and another address answers. It runs
+  /// on the endpoint's thread.
   MethodPredicate is_idempotent = nullptr;
 };
 

@@ -39,7 +39,7 @@ struct ServerOptions {
   LogCallback log{};
   /// Runs on each endpoint thread, for the built-in methods too.
   Interceptor interceptor{};
-  /// Required: what this server holds, such as "balances/shard-7", or
+  /// Required: the name that sessions must expect, such as "balances/shard-7", or
   /// ServiceName::make_unnamed(). Servers share a name only if any of them may run its calls.
   ServiceName service_name{};
   /// Gets the denied calls and wrong keys that `log` gets as warnings (docs/security.md).

@@ -11,8 +11,8 @@
 
 namespace crpc {
 
-/// What a server holds, such as "balances/shard-7": 1 to 64 letters, digits and ._:/-. Or the explicit choice
-/// to have no name. Servers and sessions refuse a default-constructed or empty value.
+/// Identifies a service, such as "balances/shard-7": 1 to 64 letters, digits and ._:/-. Or the explicit
+/// choice to have no name. Servers and sessions refuse a default-constructed or empty value.
 ///
 /// Unlike std::string it is trivially copyable, so options that contain it can be `constexpr`, and are safe
 /// inside `co_await` with GCC 12 (see detail/braced_temporary.h).

@@ -10,10 +10,10 @@ enum class Status : std::uint8_t {
   kOk = 0,
   kTimeout = 1,
   kCancelled = 2,
-  kQueueFull = 3,         ///< The client's queue is at its limit.
+  kQueueFull = 3,         ///< The client's queue is at its limit, or its thread is too far behind.
   kServerOverloaded = 4,  ///< The server is overloaded or at one of its limits. Never executed.
   kServerDraining = 5,
-  kUnavailable = 6,  ///< The service refused the call; see ServerCall::refuse.
+  kUnavailable = 6,  ///< The server is down, or its handler called ServerCall::refuse.
   kUnknownMethod = 7,
   kRequestTooLarge = 8,
   kResponseTooLarge = 9,

@@ -29,7 +29,7 @@ class Credentials(ProcessLocal):
 
     @staticmethod
     def load_file(path: str | os.PathLike[str]) -> Credentials:
-        """Reads a key file. New connections use its first key. Raises Error."""
+        """Reads a key file. Connections use its first key that the server has. Raises Error."""
         return Credentials(_native.Credentials.load_file(path))
 
     @staticmethod

@@ -18,8 +18,8 @@ struct TransferRequest {
 };
 
 struct RecoverRequest {
-  /// Those of the ReplicaStatus that the operator has seen. The request is refused if the log has lost that
-  /// end or has a later epoch.
+  /// The end of the log in the ReplicaStatus that the operator has seen. The request is refused if the log
+  /// has lost that entry or has a later epoch.
   Epoch last_epoch = 0;
   std::uint64_t last_index = 0;
 };

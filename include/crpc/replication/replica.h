@@ -17,8 +17,8 @@ class ReplicaHost;
 struct ReplicaOptions {
   /// `listen` is this replica's address in its shard's record; with a wildcard IP, the port and a local IP
   /// must match. `service_name` names the whole service, as in create_cluster. `thread_count` includes the
-  /// log thread, which is the last one for `cpus`; a replica has at least two threads. Only a primary polls
-  /// busily.
+  /// log thread, which is the last one for `cpus`; a replica has at least two threads. `busy_poll` applies
+  /// only while the replica is the primary.
   ServerOptions server{};
   /// See open_store.
   std::shared_ptr<ConfigurationStore> store{};
@@ -27,7 +27,7 @@ struct ReplicaOptions {
   std::string data_directory{};
   /// A backup takes over after this much silence of the primary: 5 ms to 1 minute.
   Duration election_timeout = std::chrono::milliseconds(50);
-  /// The outcomes of a disconnected client's calls are kept while a primary serves for this long.
+  /// How long the outcomes of a disconnected client's calls are kept. Time without a primary does not count.
   Duration resolution_timeout = std::chrono::minutes(5);
   /// The log that is kept in memory: at least 64 KiB. A backup that lags further needs a snapshot. With a
   /// `data_directory`, a checkpoint is due once the log there exceeds half of this and the last checkpoint.
@@ -107,7 +107,7 @@ class Replica {
 
   /// Starts the threads and returns. The replica then joins its shard. Throws Error.
   void start();
-  /// Begins a graceful stop: a primary hands over, and the replica takes over no more.
+  /// Begins a graceful stop: a primary hands over, and the replica starts no further takeover.
   void start_drain();
   /// True after start_drain once the other two replicas can serve without this one.
   bool can_be_spared() const;
@@ -135,7 +135,7 @@ class Replica {
   /// As Server::set_credentials, also for the calls to other replicas. Blocking.
   void set_credentials(const Credentials& credentials);
 
-  /// Indices may be 10 ms old.
+  /// The log indices in the result may be up to 10 ms old.
   ReplicaStatus get_status() const;
   /// See ReplicaStatus::is_ready.
   bool is_ready() const { return get_status().is_ready; }
