@@ -127,6 +127,11 @@ CLI::App* add_load_command(CLI::App& parent, LoadCommand& command) {
                 {{"low", Priority::kLow}, {"normal", Priority::kNormal}, {"high", Priority::kHigh}},
                 "Priority of small calls")
       ->default_str("normal");
+  add_number_flag(app, "--calls-per-session", command.calls_per_session, 1, 1e9,
+                  "End the closed loop before --seconds, once this many calls of each session have succeeded")
+      ->default_str("")
+      ->needs("--depth")
+      ->excludes("--warmup-seconds");
   add_number_flag(app, "--churn-rate", command.churn_rate, 0, 1e7, "Sessions replaced per second");
   app.add_flag("--bulk-separate-sessions", command.use_separate_bulk_sessions,
                "Give bulk calls sessions of their own");

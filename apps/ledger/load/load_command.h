@@ -20,6 +20,8 @@ struct LoadCommand : LoadOptions {
   std::uint32_t credit_count = 0;
   std::uint32_t max_queued_calls = 0;
   crpc::Priority priority = crpc::Priority::kNormal;
+  /// Zero sets no limit.
+  std::uint32_t calls_per_session = 0;
   double churn_rate = 0;
   bool use_separate_bulk_sessions = false;
   bool shares_sockets = false;

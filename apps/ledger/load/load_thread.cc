@@ -73,23 +73,26 @@ std::vector<LoadThread::SessionEntry> LoadThread::open_sessions(std::uint32_t co
       continue;
     }
     crpc::replication::ShardedSession& sharded_session = sharded_sessions[index % count_per_connection];
-    if (entry.server_index == 0) sharded_session = open_sharded_session(entry);
+    if (entry.server_index == 0)
+      sharded_session =
+          open_sharded_session(entry, command_.servers.size() > 1 && index % count_per_connection == 0);
     entry.session = sharded_session.get_shard(entry.server_index);
   }
   return entries;
 }
 
-crpc::replication::ShardedSession LoadThread::open_sharded_session(const SessionEntry& entry) {
+crpc::replication::ShardedSession LoadThread::open_sharded_session(const SessionEntry& entry,
+                                                                   bool fetches_map) {
   crpc::replication::ShardedSessionOptions options{
       .session = context_.session_options,
-      .shard_count = static_cast<std::uint32_t>(command_.servers.size())};
+      .shard_count = fetches_map ? 0 : static_cast<std::uint32_t>(command_.servers.size())};
   options.session.connection_index = entry.endpoint_index;
   return {get_endpoint(entry), *context_.seeds, command_.endpoint.service_name, options};
 }
 
 void LoadThread::reopen_session(SessionEntry& entry) {
   if (context_.seeds) {
-    entry.session = open_sharded_session(entry).get_shard(entry.server_index);
+    entry.session = open_sharded_session(entry, false).get_shard(entry.server_index);
     return;
   }
   crpc::SessionOptions options = context_.session_options;
@@ -220,7 +223,13 @@ void LoadThread::start_arrivals(crpc::TimePoint start_time) {
   churn_schedule_ = {start_time, command_.churn_rate * share, random_.draw_exponential(1)};
   bulk_schedule_ = {start_time, command_.bulk_rate * share, 0};
   if (command_.wave_calls > 0) wave_time_ = start_time;
-  for (std::uint32_t count = 0; count < command_.depth; ++count) {
+  std::uint32_t depth = command_.depth;
+  if (command_.calls_per_session > 0) {
+    depth = std::min(depth, command_.calls_per_session);
+    unissued_counts_.assign(sessions_.size(), command_.calls_per_session - depth);
+    remaining_call_count_ = sessions_.size() * command_.calls_per_session;
+  }
+  for (std::uint32_t count = 0; count < depth; ++count) {
     for (SessionEntry& entry : sessions_) delay_call(entry, start_time, false);
   }
   for (std::uint32_t index = 0; index < endpoint_count_ * command_.bulk_depth; ++index) {
@@ -231,7 +240,7 @@ void LoadThread::start_arrivals(crpc::TimePoint start_time) {
 
 void LoadThread::run_until(crpc::TimePoint time) {
   crpc::TimePoint now = read_clock();
-  while (now < time && !context_.is_interrupted.load(std::memory_order_relaxed)) {
+  while (now < std::min(time, end_time_) && !context_.is_interrupted.load(std::memory_order_relaxed)) {
     now = run_iteration(now, std::min(time, now + kMaxWait));
   }
 }
@@ -365,8 +374,14 @@ void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& 
     record_details(call, result, is_wrong ? "wrong_response" : to_string(result.status), now);
 
   if (command_.depth == 0 || now >= end_time_) return;
-  if (result.is_ok()) return issue_call(entry, now);
-  delay_call(entry, now + kErrorBackoff, false);
+  if (!result.is_ok()) return delay_call(entry, now + kErrorBackoff, false);
+  if (command_.calls_per_session > 0) [[unlikely]] {
+    if (--remaining_call_count_ == 0) end_time_ = now + 1ns;
+    std::uint32_t& unissued_count = unissued_counts_[&entry - sessions_.data()];
+    if (unissued_count == 0) return;
+    --unissued_count;
+  }
+  issue_call(entry, now);
 }
 
 [[gnu::noinline]] void LoadThread::record_details(const PendingCall& call, const crpc::CallResult& result,

@@ -84,7 +84,8 @@ class LoadThread {
   crpc::Endpoint& get_endpoint(const SessionEntry& entry) {
     return poller_.get_endpoint(command_.shares_sockets ? 0 : entry.endpoint_index);
   }
-  crpc::replication::ShardedSession open_sharded_session(const SessionEntry& entry);
+  /// `fetches_map` blocks for the shard map. An endpoint that never had it asks the seeds for each shard.
+  crpc::replication::ShardedSession open_sharded_session(const SessionEntry& entry, bool fetches_map);
   void reopen_session(SessionEntry& entry);
   SessionEntry& draw_session(std::vector<SessionEntry>& entries, std::uint32_t endpoint_index);
   /// Also starts to load the sessions.
@@ -128,6 +129,9 @@ class LoadThread {
   std::optional<DeadlineQueue> deadlines_;
   std::size_t next_bulk_index_;
   std::uint64_t unresolved_count_ = 0;
+  /// With calls_per_session: the successes that the thread still needs, and each session's further calls.
+  std::uint64_t remaining_call_count_ = 0;
+  std::vector<std::uint32_t> unissued_counts_;
   /// Small calls that have completed in the current iteration.
   std::int64_t completion_count_ = 0;
 
