@@ -6,7 +6,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 ## Replicated shards
 
 - [A shard was created with two members that had stopped](creation-after-voters-left.md)
-- [A backup with an interrupted copy blocks the takeover (open)](interrupted-copy-blocks-takeover.md)
+- [A backup with an interrupted copy blocked the takeover](interrupted-copy-blocks-takeover.md)
 
 ## Congestion, overload and loss
 

@@ -1,4 +1,4 @@
-# A backup with an interrupted copy blocks the takeover (open)
+# A backup with an interrupted copy blocked the takeover
 
 **Found by** `crpc-simulate-consensus --seed 77669595` at a7894c74.
 
@@ -8,7 +8,11 @@
 ended at entry 17, and B's log ended at 62. C has the best log, but a process without a state cannot take over. A and B cannot fetch from it, because its log starts
 after theirs ends. Only a primary orders another copy.
 
-**Proposed fix, not tried.** C's data directory still has its checkpoint and log. It could load them again when its copy is abandoned and no primary is heard. By the same
-reasoning, restarting C should end the outage.
+C never needed that snapshot, which was of entry 80. A late append had matched its log only up to 77, it reported that index, and the primary had compacted entry 78.
 
-**Test.** `KnownIssueConsensusSeedsTest.BackupWithAnInterruptedCopyAllowsATakeover`, an expected failure. It replays the seed, so a change of timing may make it pass without a fix.
+**Wrong guess.** The first plan was to load C's checkpoint and log again when a copy is abandoned. That needs a storage that reads its log back while it is open, and keeps the needless copy.
+
+**Fix.** A log that contains the snapshot's position matches the primary's up to there, so the recipient reports that index, and the copy is obsolete. A process therefore gives up its state only if it lacks a
+committed entry. The best log of a takeover quorum has every committed entry, so its holder has a state, and can take over.
+
+**Tests.** `SnapshotTest.HolderOfTheBestLogKeepsItsStateAndTakesOver` scripts it. `BackupWithAnInterruptedCopyAllowsATakeover` replays the seed.

@@ -3,7 +3,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/consensus/recovery_fixture.h"
-#include "simulation/consensus/run_consensus_seed.h"
 
 namespace crpc::replication::detail::simulation {
 namespace {
@@ -57,12 +56,6 @@ TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreAllowsNoTakeoverByReplacedMem
   commit_command();
   shard->get_store().overwrite_records(kService, {earlier.value()});
   EXPECT_NONFATAL_FAILURE(expect_no_violation(), "lost-entry");
-}
-
-/// See journal/bugs/interrupted-copy-blocks-takeover.md.
-TEST(KnownIssueConsensusSeedsTest, BackupWithAnInterruptedCopyAllowsATakeover) {
-  const SeedResult result = run_consensus_seed(77'669'595);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.violation, ""), "a takeover is in progress");
 }
 
 }  // namespace

@@ -262,6 +262,7 @@ class Consensus::Implementation {
     if (candidacy_ || (primary_ && !chunk.order.is_checkpoint))
       return process_.send_response(request.token, Rejection{});
     if (!primary_) process_.accept_copy_order(chunk.order);
+    snapshot_receiver_.match_log(chunk);
     if (snapshot_receiver_.would_start(chunk)) {
       loader_.reset();
       snapshot_sender_.poll();  // It drops the source of an earlier order.
@@ -303,8 +304,7 @@ class Consensus::Implementation {
     if (primary_) primary_->handle_report(header.sender, std::move(report));
   }
   void apply_response(const MessageHeader& header, VoteResponse vote) {
-    if (get_role() == ConsensusRole::kBackup)
-      election_.handle_vote(header.sender, std::move(vote), is_applying());
+    if (get_role() == ConsensusRole::kBackup) election_.handle_vote(header, std::move(vote), is_applying());
   }
   void apply_response(const MessageHeader& header, SealResponse seal) {
     if (candidacy_) candidacy_->handle_seal(header, std::move(seal));

@@ -10,6 +10,8 @@ namespace {
 
 /// A candidate that lacks more entries first leaves the takeover to the voter that has them.
 constexpr LogIndex kMaxPreferredFetchCount = 64;
+/// A process that is stopping gives a creation this many election timeouts to land.
+constexpr int kCreationTimeouts = 4;
 /// An outdated store has forgotten epochs that an unreachable process may have used.
 constexpr Epoch kOutdatedStoreEpochGap = 1000;
 
@@ -21,13 +23,19 @@ VoteResponse Election::create_vote(const VoteRequest& request, bool is_backup, b
       get_silence() >= process_.options.election_timeout - 2 * process_.get_tick_interval();
   const bool agrees =
       process_.get_epoch() == 0 ? process_.leave_state == LeaveState::kStaying : is_backup && is_silent;
-  if (agrees && process_.get_epoch() == 0) creation_vote_time_ = process_.now;
+  if (agrees && process_.get_epoch() == 0) {
+    if (creation_vote_.cluster_id != process_.shard.cluster_id)
+      creation_vote_ = {process_.shard.cluster_id, 0};
+    creation_vote_.revision = std::max(creation_vote_.revision, process_.version.revision);
+    creation_vote_.time = process_.now;
+  }
   return {request.send_time_ns, agrees, is_standby(is_applying), process_.log.get_summary()};
 }
 
 bool Election::may_become_first_member() const {
-  return creation_vote_time_ &&
-         records_.get_confirmation_time() < *creation_vote_time_ + 4 * process_.options.election_timeout;
+  const ShardRecord* stored = records_.get_stored_record();
+  return process_.get_epoch() == 0 && stored != nullptr && !records_.is_store_outdated() &&
+         stored->cluster_id == creation_vote_.cluster_id && stored->revision <= creation_vote_.revision;
 }
 
 std::vector<Member> Election::list_responders() const {
@@ -53,6 +61,10 @@ void Election::handle_tick() {
   const ShardRecord* record = records_.get_record();
   const Duration timeout = process_.options.election_timeout;
   if (record == nullptr || (process_.get_epoch() > 0 && process_.hears_primary())) return;
+  // A new revision revokes the vote, because no creation that has used it can land afterwards.
+  if (process_.leave_state != LeaveState::kStaying && may_become_first_member() &&
+      process_.now - creation_vote_.time >= kCreationTimeouts * timeout)
+    records_.request_swap(*records_.get_stored_record(), *records_.get_stored_record());
   if (process_.now < next_request_time_) return;
   // Even a process that cannot lead asks, to learn of a newer record and to report who is missing.
   for (const Address& address : list_addresses(*record))
@@ -61,10 +73,11 @@ void Election::handle_tick() {
   if (get_silence() >= 3 * timeout) next_request_time_ = process_.now + timeout * (50 + random_() % 50) / 100;
 }
 
-void Election::handle_vote(const Member& voter, VoteResponse response, bool is_applying) {
-  std::erase_if(votes_,
-                [&](const Vote& vote) { return vote.voter.address == voter.address || !is_recent(vote); });
-  votes_.push_back({voter, std::move(response)});
+void Election::handle_vote(const MessageHeader& header, VoteResponse response, bool is_applying) {
+  std::erase_if(votes_, [&](const Vote& vote) {
+    return vote.voter.address == header.sender.address || !is_recent(vote);
+  });
+  votes_.push_back({header.sender, header.version, std::move(response)});
   const ShardRecord* record = records_.get_current_record();
   if (record != nullptr && record->epoch == 0) {
     try_creation(*record);
@@ -146,7 +159,7 @@ void Election::try_creation(const ShardRecord& record) {
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     const auto vote = std::ranges::find_if(
         votes_, [&](const Vote& candidate) { return candidate.voter.address == record.addresses[slot]; });
-    if (vote == votes_.end() || !vote->response.agrees) return;
+    if (vote == votes_.end() || !vote->response.agrees || vote->version != get_version(record)) return;
     members[slot] = vote->voter;
   }
   claim_next_epoch(record, members);
@@ -156,7 +169,7 @@ void Election::try_takeover(const ShardRecord& record, bool is_applying) {
   const LogPosition own_last = process_.log.get_last_position();
   const bool may_defer = get_silence() < 2 * process_.options.election_timeout;
   std::vector<Member> supporters;
-  for (const auto& [voter, response] : votes_) {
+  for (const auto& [voter, version, response] : votes_) {
     if (!response.agrees || !may_take_over(record, voter)) continue;
     const LogPosition last = response.log.get_last_position();
     if (last > own_last && !process_.log.find_fetch_index(response.log)) return;

@@ -20,7 +20,7 @@ class Election {
 
   /// `is_backup`: it is neither a candidate nor the primary. `is_applying`: it writes no snapshot.
   VoteResponse create_vote(const VoteRequest& request, bool is_backup, bool is_applying);
-  /// Whether a creation may still use its vote. Only an unusually late swap can land after that.
+  /// Whether a creation that has used its vote can still land. A process that is stopping revokes the vote.
   bool may_become_first_member() const;
   /// Returns the processes that have recently answered a pre-vote, this one included.
   std::vector<Member> list_responders() const;
@@ -31,7 +31,7 @@ class Election {
   void start_epoch();
   /// For a backup.
   void handle_tick();
-  void handle_vote(const Member& voter, VoteResponse response, bool is_applying);
+  void handle_vote(const MessageHeader& header, VoteResponse response, bool is_applying);
   /// The primary has asked this process to take over.
   void handle_handover();
   /// Returns why a recovery is impossible, or an empty string.
@@ -41,7 +41,14 @@ class Election {
  private:
   struct Vote {
     Member voter;
+    /// The newest that the voter knew. A vote for the creation is valid only for that record.
+    RecordVersion version;
     VoteResponse response;
+  };
+  struct CreationVote {
+    ClusterId cluster_id = 0;
+    std::uint64_t revision = 0;
+    RunTime time{};
   };
   struct Recovery {
     ShardRecord expected;
@@ -64,7 +71,8 @@ class Election {
   /// The latest of each address.
   std::vector<Vote> votes_;
   RunTime next_request_time_{};
-  std::optional<RunTime> creation_vote_time_;
+  /// The last record whose creation this process has agreed to.
+  CreationVote creation_vote_;
   std::optional<Recovery> recovery_;
 };
 

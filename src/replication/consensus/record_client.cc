@@ -58,7 +58,6 @@ bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {
     if (record != nullptr) restored_store_id_.reset();
     outdated_reason_ = explain_outdated_store(requests_.front().known_version);
     request_error_.clear();
-    confirmation_time_ = requests_.front().send_time;
     requests_.pop_front();
   }
   if (record == nullptr || !is_own_shard(*record)) return false;
@@ -86,7 +85,7 @@ void RecordClient::poll() {
 
 StoreRequestId RecordClient::register_request() {
   if (requests_.size() == kMaxTrackedRequests) requests_.pop_front();
-  requests_.push_back({++last_request_id_, process_.version, process_.now});
+  requests_.push_back({++last_request_id_, process_.version});
   return last_request_id_;
 }
 

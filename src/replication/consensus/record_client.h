@@ -27,8 +27,6 @@ class RecordClient {
   const ShardRecord* get_stored_record() const { return stored_record_ ? &*stored_record_ : nullptr; }
   StoreId get_store_id() const { return store_id_; }
   bool is_record_restored() const { return record_ && record_->store_id == restored_store_id_; }
-  /// When the last request that the store has answered was sent.
-  RunTime get_confirmation_time() const { return confirmation_time_; }
   bool is_store_outdated() const { return !outdated_reason_.empty(); }
   /// Why the store cannot be used, or an empty string.
   const std::string& get_error() const { return is_store_outdated() ? outdated_reason_ : request_error_; }
@@ -46,7 +44,6 @@ class RecordClient {
     StoreRequestId id = 0;
     /// A linearizable store returns nothing older.
     RecordVersion known_version;
-    RunTime send_time{};
   };
   struct Swap {
     ShardRecord requested;
@@ -72,7 +69,6 @@ class RecordClient {
   /// The latest requests, none of which is older than an answered one.
   std::deque<Request> requests_;
   StoreRequestId last_request_id_ = 0;
-  RunTime confirmation_time_{};
   std::optional<RunTime> read_time_;
   /// The reads since the record was last current.
   int urgent_read_count_ = 0;

@@ -28,6 +28,11 @@ bool SnapshotReceiver::would_start(const ChunkRequest& request) const {
          request.position.index >= std::max(log.get_base().index, log.get_checkpoint_index());
 }
 
+void SnapshotReceiver::match_log(const ChunkRequest& request) {
+  if (!request.order.is_checkpoint && process_.log.contains(request.position))
+    log_receiver_.handle_matched_index(request.position.index);
+}
+
 ChunkResponse SnapshotReceiver::handle_chunk(ChunkRequest request) {
   if (would_start(request)) start_transfer(request);
   if (!transfer_ || transfer_->order.id != request.order.id) return {};
@@ -96,7 +101,7 @@ void SnapshotReceiver::finish_transfer() {
       return;
     }
     log.install_snapshot(position, transfer.consumed_bytes, keeps_log);
-    log_receiver_.handle_installed_snapshot(position.index);
+    log_receiver_.handle_matched_index(position.index);
     process_.state = StateCondition::kPresent;
     ++process_.counters.snapshots_installed;
   } else if (position.index > log.get_checkpoint_index()) {

@@ -21,6 +21,10 @@ class SnapshotReceiver {
   /// Whether handle_chunk would start a transfer, which needs the state and the checkpoint for itself.
   bool would_start(const ChunkRequest& request) const;
 
+  /// Precedes would_start. A log that contains the snapshot's position matches the primary's up to there,
+  /// which makes the copy obsolete. So a process gives up its state only if it lacks a committed entry, and
+  /// the holder of the best log can always take over.
+  void match_log(const ChunkRequest& request);
   void start_epoch() { drop_transfer(); }
   ChunkResponse handle_chunk(ChunkRequest request);
   /// `queued_checkpoint_bytes` is that of the last StorageProgress.

@@ -154,11 +154,11 @@ void FaultSchedule::stop_leavers() {
     if (process == nullptr || process->is_paused()) continue;
     const Consensus& consensus = process->get_consensus();
     if (consensus.get_role() == ConsensusRole::kFailed || !consensus.can_leave()) continue;
-    // A late creation, or a primary that has missed the removal of its address, may still make it a member.
+    // A primary that has missed the removal of its address may still make it a member.
     const ShardRecord* record = consensus.get_record();
     const bool is_removed = record != nullptr && std::ranges::count(agreement::list_addresses(*record),
                                                                     get_node_address(node_index)) == 0;
-    if (consensus.get_epoch() > 0 && !is_removed) leaver_ids_.insert(process->get_id());
+    if (!is_removed) leaver_ids_.insert(process->get_id());
     shard_.print_trace("{} may leave", get_node_name(node_index));
     shard_.kill_process(node_index);
     const auto has_left = [&](const Member& member) { return leaver_ids_.contains(member.id); };

@@ -136,6 +136,51 @@ TEST_F(MembershipTest, CreationOutlastsTheRestartOfBothVoters) {
   expect_convergence();
 }
 
+TEST_F(MembershipTest, LateCreationLandsOnNoProcessThatHasStoppedGracefully) {
+  shard.emplace(1, options);
+  const ShardRecord first_record = shard->get_stored_record().value();
+  bool is_swap_sent = false;
+  shard->set_event_observer([&](ShardEvent event, std::size_t) {
+    if (event == ShardEvent::kEpochSwap && !std::exchange(is_swap_sent, true))
+      shard->get_store().set_reachable(kA, false);
+  });
+  for (const std::size_t node_index : {kA, kB, kC}) shard->start_process(node_index);
+  wait_until([&] { return is_swap_sent; });
+  ShardRecord creation = first_record;
+  creation.epoch = 1;
+  creation.primary = get_status(kA).self;
+  for (const std::size_t node_index : {kA, kB, kC}) {
+    creation.members[node_index] = get_status(node_index).self;
+    get_consensus(node_index).request_leave();
+  }
+  run_for(milliseconds(100));
+  shard->get_store().set_reachable(kA, true);
+  for (const std::size_t node_index : {kA, kB, kC}) {
+    wait_until([&] { return get_consensus(node_index).can_leave(); });
+    shard->kill_process(node_index);
+  }
+  // The swap of A was not lost, but delayed.
+  const auto connection = shard->get_store().connect_client(kA);
+  connection->compare_and_swap(kService, first_record, creation, [](const StoreReply&) {});
+  run_for(milliseconds(10));
+  for (const std::size_t node_index : {kA, kB, kC}) shard->start_process(node_index);
+  expect_convergence();
+}
+
+TEST_F(MembershipTest, CreationUsesNoVoteThatWasRevoked) {
+  shard.emplace(1, options);
+  for (const std::size_t node_index : {kA, kB}) shard->start_process(node_index);
+  run_for(milliseconds(20));
+  shard->block_link(kB, kA, SimulatedShard::kAllLanes, 1);
+  shard->get_process(kA)->pause_for(milliseconds(400));  // So the vote of B stays recent.
+  get_consensus(kB).request_leave();
+  wait_until([&] { return get_consensus(kB).can_leave(); });
+  shard->kill_process(kB);
+  shard->start_process(kC);
+  run_for(seconds(1));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 0);
+}
+
 TEST_F(MembershipTest, ProcessLeavesAShardThatWasNotCreated) {
   shard.emplace(1, options);
   shard->start_process(kA);

@@ -25,6 +25,11 @@ TEST_P(ConsensusSeedsTest, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Ranges, ConsensusSeedsTest, ::testing::Range(0, 4));
 
+/// See journal/bugs/interrupted-copy-blocks-takeover.md.
+TEST(ConsensusReplayTest, BackupWithAnInterruptedCopyAllowsATakeover) {
+  EXPECT_EQ(run_consensus_seed(77'669'595).violation, "");
+}
+
 TEST(ConsensusReplayTest, SeedDeterminesTheRun) {
   for (int seed = 0; seed < 10; ++seed) {
     const ShardCounters first = run_consensus_seed(seed).counters;

@@ -1,3 +1,4 @@
+#include "replication/consensus/messages.h"
 #include "simulation/consensus/shard_fixture.h"
 
 namespace crpc::replication::detail::simulation {
@@ -93,6 +94,43 @@ TEST_F(SnapshotTest, BlockedCopyDelaysNoCall) {
     EXPECT_LT(get_status(kA).retained_log_bytes, 2 * options.consensus.max_log_bytes + 16 * 1024);
   }
   EXPECT_GT(get_status(kA).counters.copies_abandoned, 2);
+}
+
+TEST_F(SnapshotTest, HolderOfTheBestLogKeepsItsStateAndTakesOver) {
+  options.has_disks = true;
+  options.snapshot = {.chunk_count = 100, .chunk_time = milliseconds(1)};
+  start_shard();
+  const DiskImage image = shard->get_disk(kA).save_image();
+  shard->block_node(kB, 1);
+  run_load(milliseconds(100), milliseconds(1), kPayloadBytes);
+  std::optional<Buffer> late_entry;
+  bool is_chunk_sent = false;
+  shard->set_request_filter([&](const Buffer& request) {
+    const agreement::MessageBody body = agreement::decode_message(request).value().body;
+    if (!late_entry && std::holds_alternative<agreement::AppendRequest>(body)) late_entry = request;
+    is_chunk_sent |= std::holds_alternative<agreement::ChunkRequest>(body);
+    return true;
+  });
+  for (int count = 0; count < 3; ++count) commit_command();
+  run_for(milliseconds(20));
+
+  // C has every entry, but a late one matches its log at an index that A has compacted. So A orders a copy.
+  shard->block_link(kC, kA, SimulatedShard::kAllLanes, 1);
+  restart_process(kC);
+  run_for(milliseconds(10));
+  shard->get_process(kC)->receive_request(kA, shard->get_process(kA)->get_id(), late_entry.value());
+  run_for(milliseconds(10));
+  shard->block_link(kC, kA, SimulatedShard::kAllLanes, -1);
+  wait_until([&] { return is_chunk_sent; });
+  run_for(milliseconds(1));
+
+  cut_power(kA);
+  shard->get_disk(kA).roll_back_to_image(image);
+  shard->start_process(kA);
+  restart_process(kB);
+  shard->block_node(kB, -1);
+  EXPECT_EQ(wait_for_primary(), kC);
+  expect_convergence();
 }
 
 TEST_F(SnapshotTest, CheckpointsBoundEveryDirectoryWithoutPausingThePrimary) {

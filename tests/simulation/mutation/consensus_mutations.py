@@ -39,6 +39,10 @@ CONSENSUS_MUTATIONS = [
                         "!accept_header(message->header) && !(message->header.version.epoch == 0 &&"
                         " std::holds_alternative<VoteRequest>(message->body) &&"
                         " (process_.version = {}, true))"),
+    expect_test_failure("creation-vote-not-revoked", "LateCreationLandsOnNoProcessThatHasStoppedGracefully",
+                        "!election_.may_become_first_member()", "true"),
+    expect_test_failure("revoked-vote-creates-shard", "CreationUsesNoVoteThatWasRevoked",
+                        "vote->version != get_version(record)", "false"),
     # Commits and queries.
     expect_test_failure("commit-of-earlier-epoch", "EntryOfAnEarlierEpochDoesNotCommitByCounting",
                         "quorum_index >= first_index_", "true"),
@@ -92,6 +96,8 @@ CONSENSUS_MUTATIONS = [
                      " process_.log.get_commit_index() == 0) { process_.storage->start_checkpoint();"
                      " process_.log.install_snapshot({}, 0, false); }"
                      " process_.primary_id = request.header.sender.id;"),
+    expect_test_failure("best-log-gives-up-state", "HolderOfTheBestLogKeepsItsStateAndTakesOver",
+                        "snapshot_receiver_.match_log(chunk);", ""),
     expect_violation("ack-without-state", LOSS, "process_.state == StateCondition::kMissing", "false"),
     expect_test_failure("discarded-state-kept", "ProcessThatReturnsAfterARecoveryDropsTheDiscardedUpdates",
                         "common_index_ < report_.commit_index", "false"),
