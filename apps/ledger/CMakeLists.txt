@@ -12,4 +12,5 @@ find_package(ZLIB REQUIRED)
 target_link_libraries(ledger_commands PUBLIC ledger_workload crpc::etcd PRIVATE ZLIB::ZLIB)
 
 add_executable(crpc-ledger main.cc)
+target_compile_definitions(crpc-ledger PRIVATE CRPC_VERSION="${PROJECT_VERSION}")
 target_link_libraries(crpc-ledger PRIVATE ledger_commands)

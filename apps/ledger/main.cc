@@ -22,7 +22,7 @@ void add_endpoint_flags(CLI::App& app, EndpointFlags& flags) {
   add_credential_flags(app, flags.key_file, flags.is_insecure);
   add_parsed_flag(app, "--faults", flags.faults, crpc::FaultOptions::parse, kFaultsDescription);
   app.add_flag("--no-offload", flags.disable_offload, "Do not use GSO and GRO");
-  app.add_option("--congestion-control", "Congestion control of outgoing connections")
+  app.add_option("--congestion-control", "No effect; accepted for scripts of version 0.1.0")
       ->check(CLI::IsMember({"queue-budget"}));
   add_duration_flag<std::micro>(app, "--max-batch-delay-us", flags.tuning.max_batch_delay, 0, 1e6,
                                 "Longest wait for more calls to share a datagram");
@@ -190,6 +190,7 @@ void add_cluster_command(CLI::App& parent, ClusterCommand& command) {
 int run_command_line(int argc, char** argv) {
   CLI::App app("A sharded balance service on crpc, with its load generator", "crpc-ledger");
   app.require_subcommand(1);
+  app.set_version_flag("--version", "crpc-ledger " CRPC_VERSION);
   app.get_formatter()->column_width(42);
   ServeCommand serve;
   LoadCommand load;

@@ -110,6 +110,13 @@ TEST_F(Serve, LoadForAnotherShardRunsNothing) {
   EXPECT_GT(run_load("ledger/1")["ok"], 0);
 }
 
+TEST(CommandLine, PrintsTheVersion) {
+  ChildProcess process(LEDGER_EXECUTABLE, {"--version"});
+  EXPECT_THAT(process.read_line("crpc-ledger"),
+              testing::MatchesRegex(R"(crpc-ledger [0-9]+\.[0-9]+\.[0-9]+)"));
+  EXPECT_EQ(process.wait_for_exit(), 0);
+}
+
 TEST_F(Serve, RefusesCorruptRequests) {
   ServerProcess server = start_server();
   const crpc::Session session = client.open_session(server.get_address(), crpc::kUnnamedSession);
