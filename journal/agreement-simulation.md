@@ -58,8 +58,10 @@ members the majority check then took for current.
 Seed 75054198, 1 of 100,000 at bcf9c9d5, did the same with a late takeover, whose higher epoch made it look newer. The replicas refuse that record because of its store id
 (`LateTakeoverOnTheRestoredRecordCreatesNoPrimary`). The check now keeps the members of the last real change. A rollback of the store's disks keeps the store id, so there the
 replicas would accept the record. By reasoning, that loses nothing while each replaced member has stopped; after a move to other addresses it could, and no seed covers that.
-A model reviewer confirmed that loss, which needs no late swap: `RolledBackStoreAllowsNoTakeoverByReplacedMembers` is an expected failure. Without the rollback, or with a restore that changes the store id, it has no violation.
+A model reviewer confirmed that loss, which needs no late swap: `RolledBackStoreAllowsNoTakeoverByReplacedMembers` was an expected failure until [moves took two swaps](restored-backups.md#rollbacks-of-whole-disks).
 
 ## What it does not model
 
-At most one disk is outdated per run. The store loses data only while all three processes know its newest record, and at most one of them restarts afterwards. Beyond either, the protocol promises nothing.
+At most one disk is outdated per run. The store loses data only while all three processes know its newest record, and at most one of them restarts afterwards.
+A quarter of the other runs end with a phase of moves, partitions and crashes in which the store is rolled back at any moment, and only safety is checked. That phase restarts no process without a disk while a deposed
+primary runs, which is a known issue.

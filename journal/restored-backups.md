@@ -46,3 +46,38 @@ The directory store passes the id of each record's file on to its replacement, w
 
 One of 220,000 seeds had failed its liveness check: a late copy of an old swap landed on a restored record just before the recovery's swap, which then never matched. The recovery now
 follows the stored record for as long as that is outdated.
+
+## Rollbacks of whole disks
+
+A snapshot of a disk keeps every inode and the store id. Three tests showed a loss after such a rollback. For each, the question was whether some history without a rollback, in which the shard must continue, leaves
+the same states in all processes that can communicate. If so, no rule can refuse the one and serve the other.
+
+### Closed: the old members take over after a move
+
+A replaced C with D, and committed on A and D. B and C were cut off before they heard of that, the store was rolled back, and they took over. Their states were legal, but only because the protocol had let the
+change finish without telling them anything.
+
+| Option | Outcome |
+|---|---|
+| After the swap, keep both quorums until an old majority has heard the new revision | Rejected by reasoning. A successor would not know that it must wait. A directory stores no revision, so a cold start forgets it, and an operator's write to the rolled-back record reaches the same revision. |
+| A takeover needs a majority of the record's addresses too | Rejected: after `crpc shard replace`, and before the new process runs, a majority of the members could not take over. |
+| Count changes of members in the record, in each message and on disk | Sound as far as I can see, and without a gap, but it changes three formats. |
+| A joint record in a new epoch | Chosen. The seal already makes a majority store the epoch, and a lower epoch in the store is already an error. |
+
+[Moves](../docs/agreement.md#moves) has the rule. A rollback to the joint record is safe, because a takeover from it also seals the next members. A rollback to an earlier record meets a member that knows a higher epoch. The epoch
+rises by two, since a late swap of a takeover can add one to the earlier record. A primary that has tried to cancel a move does not finish it in the same epoch, because that swap too could land after a rollback.
+
+It has two costs. A move now has the gap of a handover. And a primary that has lost both backups' machines needs `crpc shard recover` to continue at new addresses; before, it did so by itself. That cannot stay automatic: the
+backups may only be cut off, and then they are an ignorant majority. The recovery loses nothing, and makes the remaining risk the operator's decision.
+
+The simulator's new phase finds the old rule's loss at seed 394. In my first version a member whose address had left the record could not be replaced there, which left 1 of 30,000 seeds without a majority.
+
+### Open: nothing that could differ is left
+
+| Test | The history without a rollback that leaves the same states |
+|---|---|
+| `RecentSnapshotsOfAllDisksAllowNoColdStart` | All three machines lose power at the moment of the snapshots. The disks are equal by definition, and so is the store, unless it was written in between. The cold start must be automatic in that history. Only a write of the store before each response would differ, which makes the store the log. |
+| `RolledBackStoreCreatesNoShardAfterAllReplicasAreLost` | The operator has created the record, and three empty replicas now start for the first time. Nothing else has a state. Only the operator's presence or a clock would differ, and the command line creates the record first, for replicas that start at any later time. |
+| `RolledBackStoreAllowsNoRebuildByADeposedPrimary` | There was no takeover: the primary was cut off, one backup restarted without data, and the other crashed. The surviving primary must continue in that history. Waiting for the silent backup would end that, and still fail once it has restarted too. |
+
+The third was found by the new phase, at seed 200050244, and is older than the change to moves. A data directory closes it, because the restarted backup then knows the epoch.

@@ -36,26 +36,21 @@ TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreCreatesNoShardAfterAllReplica
   EXPECT_NONFATAL_FAILURE(expect_no_violation(), "two-primaries");
 }
 
-TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreAllowsNoTakeoverByReplacedMembers) {
+TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreAllowsNoRebuildByADeposedPrimary) {
   start_shard();
-  ASSERT_EQ(wait_for_primary(), kA);
-  std::optional<ShardRecord> earlier;
-  // B and C do not learn that D replaces C.
-  shard->set_event_observer([&](ShardEvent event, std::size_t) {
-    if (event != ShardEvent::kMemberSwap || earlier) return;
-    earlier = shard->get_stored_record();
-    for (const std::size_t informed : {kA, kD}) {
-      for (const std::size_t uninformed : {kB, kC}) {
-        shard->block_link(informed, uninformed, SimulatedShard::kAllLanes, 1);
-        shard->block_link(uninformed, informed, SimulatedShard::kAllLanes, 1);
-      }
-    }
-  });
-  move_shard(kA, kB, kD);
-  wait_until([&] { return shard->get_counters().member_changes == 1; });
+  const ShardRecord earlier = shard->get_stored_record().value();
+  shard->block_node(kA, 1);
+  shard->get_store().set_reachable(kA, false);
+  wait_until([&] { return shard->find_primary() != kA; });
   commit_command();
-  shard->get_store().overwrite_records(kService, {earlier.value()});
-  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "lost-entry");
+  // Of the three that knew the second epoch, the store and B forget it, and C is cut off.
+  shard->get_store().overwrite_records(kService, {earlier});
+  restart_process(kB);
+  shard->block_node(kC, 1);
+  shard->block_node(kA, -1);
+  shard->get_store().set_reachable(kA, true);
+  shard->get_process(kA)->submit_command(8);
+  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "changed-entry");
 }
 
 }  // namespace

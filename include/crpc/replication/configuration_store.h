@@ -63,6 +63,9 @@ struct ShardRecord {
   bool is_commit_final = false;
   /// The StoreReply::store_id at the shard's creation or last recovery.
   StoreId store_id = 0;
+  /// The members that will replace `members` while a replica moves to another address. Otherwise every id is
+  /// zero.
+  std::array<Member, kReplicaCount> next_members{};
 
   friend bool operator==(const ShardRecord&, const ShardRecord&) = default;
 };

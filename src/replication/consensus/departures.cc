@@ -90,7 +90,7 @@ void Departures::choose_leaver() {
   leaver_id_ = 0;
   const MemberId previous_id = std::exchange(next_leaver_id_, 0);
   // The previous primary may have let this process go while its takeover was under way.
-  if (membership_.is_changing() || process_.leave_state == LeaveState::kPermitted) return;
+  if (membership_.has_pending_members() || process_.leave_state == LeaveState::kPermitted) return;
   const MemberSet& members = membership_.get_record().members;
   for (const Member& candidate : members) {
     const PeerReplicator* peer = peers_.find_by_id(candidate.id);

@@ -118,7 +118,7 @@ std::string Election::start_recovery() {
   replacement.primary = process_.self;
   replacement.is_commit_final = false;
   replacement.store_id = records_.get_store_id();
-  replacement.members = {};
+  replacement.members = replacement.next_members = {};
   replacement.members[slot - replacement.addresses.begin()] = process_.self;
   recovery_ = {*stored, replacement, process_.now + 20 * process_.options.election_timeout};
   records_.request_swap(*stored, replacement);

@@ -24,6 +24,10 @@ inline bool contains_member(std::span<const Member> members, MemberId id) {
   return id != 0 && std::ranges::any_of(members, [&](const Member& member) { return member.id == id; });
 }
 
+/// Whether the record has `next_members`. A takeover then needs a quorum of both sets, because a store that
+/// was rolled back may have lost the swap to the second (journal/restored-backups.md).
+inline bool is_moving(const ShardRecord& record) { return record.next_members != MemberSet{}; }
+
 /// Returns the greatest value that a majority of `members` has reached.
 template <class GetValue>
 auto get_majority_value(const MemberSet& members, const GetValue& get_value) {
@@ -38,15 +42,12 @@ std::vector<Address> list_addresses(const ShardRecord& record);
 
 /// Whether `processes`, which have distinct addresses, include a majority of the members.
 bool has_member_majority(const ShardRecord& record, std::span<const Member> processes);
-/// Whether they hold the data directories of all members. That tolerates one outdated directory. A copy may
-/// be outdated, so only one of them may be a copy, unless the record's commit position is final.
-bool has_all_directories(const ShardRecord& record, std::span<const Member> processes);
 /// Whether the best log among `processes` has every committed entry, and no earlier epoch commits without
 /// them.
-inline bool is_takeover_quorum(const ShardRecord& record, std::span<const Member> processes) {
-  return has_member_majority(record, processes) || has_all_directories(record, processes);
-}
-/// Whether `process` is a member, or holds a member's data directory or a copy of it.
+bool is_takeover_quorum(const ShardRecord& record, std::span<const Member> processes);
+/// Whether `process` is a member or a next member, or holds the data directory of one or a copy of it.
 bool may_take_over(const ShardRecord& record, const Member& process);
+/// Whether `process` shows that `member` has stopped: it has its address or its data directory.
+bool is_successor(const ShardRecord& record, const Member& member, const Member& process);
 
 }  // namespace crpc::replication::detail::agreement

@@ -1,6 +1,14 @@
 #include "replication/consensus/membership.h"
 
 namespace crpc::replication::detail::agreement {
+namespace {
+
+/// The late swap of a takeover can raise the epoch of a rolled-back record by one.
+constexpr Epoch kMoveEpochGap = 2;
+/// A move is cancelled if a next member responds for this many election timeouts without becoming current.
+constexpr int kMaxMoveTimeouts = 40;
+
+}  // namespace
 
 bool Membership::is_member_current(const Member& member) const {
   const PeerReplicator* peer = peers_.find_by_id(member.id);
@@ -16,29 +24,70 @@ void Membership::update_record(const ShardRecord& record) {
 }
 
 void Membership::handle_tick() {
+  const Duration timeout = process_.options.election_timeout;
   // The adopted log may have committed entries that this primary does not know as such.
   const LogIndex required_index = std::max(process_.log.get_commit_index(), adopted_index_);
-  // Commits wait for the new set meanwhile.
-  if (phase_ == Phase::kJoint && process_.now >= joint_deadline_) {
+  const auto is_caught_up = [&] { return get_new_members_index() >= required_index; };
+  // Commits wait for the new set until it has caught up.
+  if (phase_ == Phase::kJoint && process_.now - joint_time_ >= (is_caught_up() ? 2 * timeout : timeout / 2)) {
     phase_ = Phase::kStable;
     abandoned_index_ = required_index;
   }
   if (phase_ == Phase::kStable) {
-    new_members_ = choose_members();
-    if (new_members_ == record_.members || !has_current_majority(new_members_))
-      return refresh_commit_position();
+    if (!choose_change()) return refresh_commit_position();
     // A swap that cannot land would leave the shard dependent on both sets.
     if (records_.get_current_record() == nullptr || !records_.get_error().empty()) return;
     if (get_new_members_index() < abandoned_index_) return;
     phase_ = Phase::kJoint;
-    joint_deadline_ = process_.now + process_.options.election_timeout / 2;
+    joint_time_ = process_.now;
+    joint_round_ = process_.round;
   }
-  if (get_new_members_index() >= required_index) phase_ = Phase::kSwapSent;
-  if (phase_ != Phase::kSwapSent) return;
+  // The next epoch must seal both sets, and a member that has just crashed still looks current.
+  const bool is_confirmed = !starts_move(new_members_) || process_.confirmed_round >= joint_round_;
+  if (is_confirmed && is_caught_up()) phase_ = Phase::kSwapSent;
+  if (phase_ == Phase::kSwapSent) send_swap();
+}
+
+void Membership::send_swap() {
   ShardRecord replacement = record_;
-  replacement.members = new_members_;
   replacement.is_commit_final = false;
+  if (starts_move(new_members_)) {
+    replacement.epoch += kMoveEpochGap;
+    replacement.next_members = new_members_;
+  } else {
+    replacement.members = new_members_;
+    replacement.next_members = {};
+    // Even if this swap loses, a late copy could cancel the move in a store that was rolled back.
+    if (new_members_ != sealed_next_members_) sealed_next_members_ = {};
+  }
   records_.request_swap(record_, replacement);
+}
+
+bool Membership::choose_change() {
+  new_members_ = choose_members(/*allows_move=*/true);
+  if (should_wait_for_next_member()) return false;
+  if (starts_move(new_members_) &&
+      !(has_current_majority(record_.members) && has_current_majority(new_members_)))
+    new_members_ = choose_members(/*allows_move=*/false);
+  return (new_members_ != record_.members || is_moving(record_)) && has_current_majority(new_members_);
+}
+
+bool Membership::starts_move(const MemberSet& members) const {
+  const auto may_still_run = [&](const Member& member) {
+    return member.id != 0 && std::ranges::none_of(members, [&](const Member& process) {
+             return process.id != 0 && is_successor(record_, member, process);
+           });
+  };
+  return members != sealed_next_members_ && std::ranges::any_of(record_.members, may_still_run);
+}
+
+bool Membership::should_wait_for_next_member() const {
+  return std::ranges::any_of(record_.next_members, [&](const Member& member) {
+    if (member.id == 0 || is_member(member.id) || contains_member(new_members_, member.id)) return false;
+    const PeerReplicator* peer = peers_.find_by_id(member.id);
+    const int timeout_count = peer != nullptr && peer->is_responding() ? kMaxMoveTimeouts : 1;
+    return process_.now - start_time_ < timeout_count * process_.options.election_timeout;
+  });
 }
 
 void Membership::refresh_commit_position() {
@@ -58,7 +107,7 @@ const Member* Membership::find_joiner(const Address& address) const {
   return can_join ? &peer->get_process() : nullptr;
 }
 
-MemberSet Membership::choose_members() const {
+MemberSet Membership::choose_members(bool allows_move) const {
   MemberSet members;
   std::vector<Member> displaced;
   for (const Member& member : record_.members) {
@@ -76,7 +125,11 @@ MemberSet Membership::choose_members() const {
       members[slot] = displaced.back();
       displaced.pop_back();
     }
-    if (const Member* joiner = find_joiner(record_.addresses[slot])) members[slot] = *joiner;
+    const Member* joiner = find_joiner(record_.addresses[slot]);
+    if (members[slot].id != 0 &&
+        (joiner == nullptr || !(allows_move || is_successor(record_, members[slot], *joiner))))
+      joiner = find_joiner(members[slot].address);
+    if (joiner != nullptr) members[slot] = *joiner;
   }
   return members;
 }

@@ -9,6 +9,10 @@
 namespace crpc::replication::detail::agreement {
 
 /// The primary's quorums, and the changes that make the members the processes at the record's addresses.
+///
+/// A change that removes a member which may still run is a move. It takes two swaps: the first names the next
+/// members and raises the epoch, and that epoch's primary sends the second. So a majority of the old members
+/// has stored an epoch that exposes a rollback of the store to any earlier record.
 class Membership {
  public:
   enum class Phase {
@@ -24,10 +28,13 @@ class Membership {
 
   const ShardRecord& get_record() const { return record_; }
   bool is_changing() const { return phase_ != Phase::kStable; }
+  /// Whether a takeover may need other processes than a majority of the members.
+  bool has_pending_members() const { return is_changing() || is_moving(record_); }
   bool is_member(MemberId id) const { return contains_member(record_.members, id); }
   /// Whether it is a member now, or may already be one in the store.
   bool is_possible_member(MemberId id) const {
-    return is_member(id) || (is_changing() && contains_member(new_members_, id));
+    return is_member(id) || contains_member(record_.next_members, id) ||
+           (is_changing() && contains_member(new_members_, id));
   }
   /// Whether the member is this process, or a current backup that has no permission to leave.
   bool is_member_current(const Member& member) const;
@@ -65,7 +72,15 @@ class Membership {
   }
   /// Returns the process at `address` if it can become a member now, and otherwise null.
   const Member* find_joiner(const Address& address) const;
-  MemberSet choose_members() const;
+  /// Without `allows_move`, only its successor replaces a member.
+  MemberSet choose_members(bool allows_move) const;
+  /// Whether the change to `members` is a move that needs a new epoch first.
+  bool starts_move(const MemberSet& members) const;
+  /// Sets `new_members_`, and returns whether a change should start.
+  bool choose_change();
+  /// Whether a next member that `new_members_` lacks needs more time to become current in this epoch.
+  bool should_wait_for_next_member() const;
+  void send_swap();
   void refresh_commit_position();
   bool has_current_majority(const MemberSet& members) const;
 
@@ -76,7 +91,12 @@ class Membership {
   const LogIndex adopted_index_;
   Phase phase_ = Phase::kStable;
   MemberSet new_members_;
-  RunTime joint_deadline_{};
+  /// The move that this epoch may finish.
+  MemberSet sealed_next_members_ = record_.next_members;
+  /// When Phase::kJoint began.
+  RunTime joint_time_{};
+  std::uint64_t joint_round_ = 0;
+  const RunTime start_time_ = process_.now;
   /// When `record_` was last replaced.
   RunTime record_time_ = process_.now;
   /// What the last abandoned change has waited for. The next starts only once the new set has that.

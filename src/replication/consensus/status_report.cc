@@ -34,6 +34,14 @@ std::string describe_missing_members(const ShardRecord& record, std::span<const 
     }
     parts.push_back(fmt::format("{} {}", address.to_string(), condition));
   }
+  for (const Member& member : record.next_members) {
+    if (member.id == 0 || contains_member(record.members, member.id) ||
+        contains_member(responders, member.id))
+      continue;
+    const bool has_restarted = find_process(responders, member.address) != nullptr;
+    parts.push_back(fmt::format("the next member {} {}", member.address.to_string(),
+                                has_restarted ? "has restarted" : "does not respond"));
+  }
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
@@ -87,8 +95,12 @@ void describe_primary(const ProcessState& process, const Primary& primary, Conse
   const std::string missing = describe_missing_members(record, responders);
   status.refusal_reason = fmt::format("the primary has no majority of {}",
                                       missing.empty() ? "the new members" : "the members: " + missing);
-  if (!status.store_error.empty())
+  if (!status.store_error.empty()) {
     status.refusal_reason += "; members cannot change, because " + status.store_error;
+  } else if (!has_member_majority(record, responders) && list_addresses(record).size() > kReplicaCount) {
+    status.refusal_reason +=
+        ". A replica moves only with that majority, so if they cannot return, run 'crpc shard recover'";
+  }
 }
 
 std::string explain_refusal(const ProcessState& process, const Candidacy& candidacy) {

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "replication/consensus/member_set.h"
 #include "replication/service/call_queue.h"
 #include "replication/service/reserved_methods.h"
 #include "runtime/thread_group.h"
@@ -55,10 +56,7 @@ detail::ShardAssignment find_assignment(const ReplicaOptions& options, detail::R
                             assignment->record.shard_index, address.to_string(), record.shard_index));
   };
   for (const ShardRecord& record : records) {
-    for (const Address& address : record.addresses) check_address(record, address);
-    for (const Member& member : record.members) {
-      if (member.id != 0) check_address(record, member.address);
-    }
+    for (const Address& address : detail::agreement::list_addresses(record)) check_address(record, address);
   }
   if (assignment) return *assignment;
   throw Error(fmt::format("listen is {}, but none of the {} shards of the service '{}' has a replica there",

@@ -32,8 +32,11 @@ bool has_address(const ShardRecord& record, const Address& address) {
 }
 
 bool has_member_at(const ShardRecord& record, const Address& address) {
-  return std::ranges::any_of(
-      record.members, [&](const Member& member) { return member.id != 0 && member.address == address; });
+  const auto is_at_address = [&](const Member& member) {
+    return member.id != 0 && member.address == address;
+  };
+  return std::ranges::any_of(record.members, is_at_address) ||
+         std::ranges::any_of(record.next_members, is_at_address);
 }
 
 }  // namespace

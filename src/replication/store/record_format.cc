@@ -15,6 +15,8 @@ using crpc::detail::WireInteger;
 
 constexpr std::array<char, 8> kRecordMagic = {'c', 'r', 'p', 'c', 's', 'h', 'r', 'd'};
 constexpr std::uint32_t kRecordVersion = 1;
+/// A record with `next_members` has this version, and StoredMembers after the StoredRecord.
+constexpr std::uint32_t kMovingRecordVersion = 2;
 constexpr std::size_t kMaxShardCount = 4096;
 
 struct StoredAddress {
@@ -28,6 +30,8 @@ struct StoredMember {
   WireInteger<8> id;
   WireInteger<8> directory_id;
 };
+
+using StoredMembers = std::array<StoredMember, kReplicaCount>;
 
 struct StoredRecordPrefix {
   std::array<char, 8> magic;
@@ -44,7 +48,7 @@ struct StoredRecord {
   std::array<StoredAddress, kReplicaCount> addresses;
   WireInteger<8> epoch;
   StoredMember primary;
-  std::array<StoredMember, kReplicaCount> members;
+  StoredMembers members;
   WireInteger<8> commit_epoch;
   WireInteger<8> commit_index;
   WireInteger<1> is_commit_final;
@@ -70,7 +74,8 @@ Member decode_stored_member(const StoredMember& member) {
 }  // namespace
 
 std::string encode_record(const ShardRecord& record) {
-  StoredRecord stored{{kRecordMagic, kRecordVersion},
+  const bool is_moving = record.next_members != ShardRecord().next_members;
+  StoredRecord stored{{kRecordMagic, is_moving ? kMovingRecordVersion : kRecordVersion},
                       record.cluster_id,
                       record.shard_index,
                       record.shard_count,
@@ -84,9 +89,14 @@ std::string encode_record(const ShardRecord& record) {
   stored.commit_index = record.commit_index;
   stored.is_commit_final = record.is_commit_final ? 1 : 0;
   stored.store_id = record.store_id;
-  const ByteView bytes = crpc::detail::get_layout_bytes(stored);
-  const auto checksum = crpc::detail::compute_crc32c({bytes});
-  return std::string(as_text(bytes)).append(as_text(checksum));
+  std::string bytes(as_text(crpc::detail::get_layout_bytes(stored)));
+  if (is_moving) {
+    StoredMembers next_members{};
+    std::ranges::transform(record.next_members, next_members.begin(), encode_stored_member);
+    bytes += as_text(crpc::detail::get_layout_bytes(next_members));
+  }
+  const auto checksum = crpc::detail::compute_crc32c({as_bytes(bytes)});
+  return bytes.append(as_text(checksum));
 }
 
 ShardRecord decode_record(std::string_view bytes, std::string_view source) {
@@ -99,9 +109,12 @@ ShardRecord decode_record(std::string_view bytes, std::string_view source) {
   if (!std::ranges::equal(crpc::detail::compute_crc32c({body}), as_bytes(bytes).last(kChecksumBytes))) {
     throw Error(fmt::format("the shard record {} is damaged: its checksum does not match", source));
   }
-  if (prefix->version != kRecordVersion || body.size() != sizeof(StoredRecord)) {
-    throw Error(fmt::format("the shard record {} has format version {} and {} bytes; expected version {}",
-                            source, std::uint32_t{prefix->version}, bytes.size(), kRecordVersion));
+  const bool is_moving = prefix->version == kMovingRecordVersion;
+  if ((!is_moving && prefix->version != kRecordVersion) ||
+      body.size() != sizeof(StoredRecord) + (is_moving ? sizeof(StoredMembers) : 0)) {
+    throw Error(fmt::format(
+        "the shard record {} has format version {} and {} bytes; expected version {} or {}", source,
+        std::uint32_t{prefix->version}, bytes.size(), kRecordVersion, kMovingRecordVersion));
   }
   const StoredRecord& stored = *crpc::detail::read_layout<StoredRecord>(body);
   ShardRecord record{stored.cluster_id,
@@ -117,6 +130,10 @@ ShardRecord decode_record(std::string_view bytes, std::string_view source) {
   record.commit_index = stored.commit_index;
   record.is_commit_final = stored.is_commit_final != 0;
   record.store_id = stored.store_id;
+  if (is_moving) {
+    std::ranges::transform(*crpc::detail::read_layout<StoredMembers>(body.subspan(sizeof(StoredRecord))),
+                           record.next_members.begin(), decode_stored_member);
+  }
   return record;
 }
 

@@ -70,6 +70,18 @@ void FaultSchedule::start_faults() {
   schedule_next_fault();
 }
 
+void FaultSchedule::prepare_store_rollback() {
+  first_rollback_index_ = shard_.get_written_records().size() - 1;
+  faults_ = {&FaultSchedule::crash_unless_deposed_primary_runs, &FaultSchedule::pause_process,
+             &FaultSchedule::disconnect_store, &FaultSchedule::request_handover,
+             &FaultSchedule::block_entries};
+  if (shard_.get_options().has_disks) faults_.push_back(&FaultSchedule::crash_all_processes);
+  faults_.insert(faults_.end(), 3, &FaultSchedule::replace_address);
+  faults_.insert(faults_.end(), 3, &FaultSchedule::roll_back_store);
+  faults_.insert(faults_.end(), 6, &FaultSchedule::split_network);
+  event_probabilities_[static_cast<std::size_t>(ShardEvent::kMemberSwap)] = 1;
+}
+
 void FaultSchedule::end_faults() {
   shard_.print_trace("faults end");
   is_active_ = false;
@@ -88,8 +100,12 @@ void FaultSchedule::supervise_processes() {
         !is_held_down_[node_index])
       shard_.kill_process(node_index);
   }
-  for (const Address& address : agreement::list_addresses(record))
-    if (!is_held_down_[get_node_index(address)]) shard_.start_process(get_node_index(address));
+  const auto start_processes = [this](const ShardRecord& listing_record) {
+    for (const Address& address : agreement::list_addresses(listing_record))
+      if (!is_held_down_[get_node_index(address)]) shard_.start_process(get_node_index(address));
+  };
+  start_processes(record);
+  if (has_rolled_back_store_) start_processes(shard_.get_stored_record().value());
 }
 
 Duration FaultSchedule::draw_fault_duration() {
@@ -162,7 +178,7 @@ void FaultSchedule::stop_leavers() {
     shard_.print_trace("{} may leave", get_node_name(node_index));
     shard_.kill_process(node_index);
     const auto has_left = [&](const Member& member) { return leaver_ids_.contains(member.id); };
-    if (!has_store_lost_data_ &&
+    if (!has_store_lost_data_ && !has_rolled_back_store_ &&
         std::ranges::count_if(shard_.get_written_records().back().members, has_left) > 1)
       throw Violation("leave", "two members had the permission to stop");
   }
@@ -186,6 +202,18 @@ void FaultSchedule::crash_process(std::size_t node_index) {
     shard_.get_disk(node_index).crash();
   }
   stop_process(node_index);
+}
+
+void FaultSchedule::crash_unless_deposed_primary_runs(std::size_t node_index) {
+  // Without disks, it could rebuild the shard with the restarted process once the store has lost its
+  // successor.
+  for (std::size_t index = 0; index < kNodeCount && !shard_.get_options().has_disks; ++index) {
+    SimulatedProcess* process = shard_.get_process(index);
+    if (process != nullptr && process->get_consensus().get_role() != ConsensusRole::kBackup &&
+        process->get_consensus().get_epoch() < shard_.get_written_records().back().epoch)
+      return;
+  }
+  crash_process(node_index);
 }
 
 void FaultSchedule::crash_all_processes(std::size_t) {
@@ -293,6 +321,23 @@ void FaultSchedule::restore_store_of_stopped_shard(std::size_t node_index) {
   has_store_lost_data_ = was_store_restored_offline_ = true;
   shard_.print_trace("the store is restored to revision {}", earlier.revision);
   shard_.get_store().set_records(kService, {earlier});
+}
+
+void FaultSchedule::roll_back_store(std::size_t) {
+  const std::vector<ShardRecord>& records = shard_.get_written_records();
+  const auto list_member_addresses = [](const ShardRecord& record) {
+    std::set<Address> addresses;
+    for (const Member& member : record.members) addresses.insert(member.address);
+    return addresses;
+  };
+  const ShardRecord& earlier = records[random_.draw_integer(first_rollback_index_, records.size() - 1)];
+  // Most rollbacks wait for a move, after which the old members may form a quorum of their own.
+  if (list_member_addresses(earlier) == list_member_addresses(records.back()) && random_.draw_event(0.95))
+    return;
+  if (std::exchange(has_rolled_back_store_, true)) return;
+  shard_.print_trace("the store is rolled back to revision {}", earlier.revision);
+  shard_.end_majority_checks();
+  shard_.get_store().overwrite_records(kService, {earlier});
 }
 
 void FaultSchedule::change_clock(std::size_t node_index) {

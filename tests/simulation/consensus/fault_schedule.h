@@ -22,6 +22,9 @@ class FaultSchedule {
   /// Whether that happened while no process ran, so that a recovery may lose entries.
   bool was_store_restored_offline() const { return was_store_restored_offline_; }
   void start_faults();
+  /// Replaces the kinds of fault with moves, partitions and crashes, and with one rollback of the store's
+  /// disks to any record from now on. The shard need not continue after that.
+  void prepare_store_rollback();
   /// Undoes every fault that can be undone, and injects no more.
   void end_faults();
   /// Restarts the record's processes that have stopped or failed, and stops those that may leave.
@@ -42,6 +45,7 @@ class FaultSchedule {
   bool is_last_majority(std::size_t node_index);
 
   void crash_process(std::size_t node_index);
+  void crash_unless_deposed_primary_runs(std::size_t node_index);
   void crash_all_processes(std::size_t node_index);
   void pause_process(std::size_t node_index);
   void isolate_node(std::size_t node_index);
@@ -51,6 +55,7 @@ class FaultSchedule {
   void disconnect_store(std::size_t node_index);
   void stop_store(std::size_t node_index);
   void damage_store(std::size_t node_index);
+  void roll_back_store(std::size_t node_index);
   void change_clock(std::size_t node_index);
   void request_handover(std::size_t node_index);
   void request_leave(std::size_t node_index);
@@ -86,6 +91,9 @@ class FaultSchedule {
   bool was_store_restored_offline_ = false;
   /// A rollback of the store's disks goes unnoticed if no process remembers its record.
   bool has_stopped_after_store_loss_ = false;
+  /// Of the first written record that roll_back_store may choose.
+  std::size_t first_rollback_index_ = 0;
+  bool has_rolled_back_store_ = false;
   std::set<MemberId> requested_leaver_ids_;
   std::set<MemberId> leaver_ids_;
 };

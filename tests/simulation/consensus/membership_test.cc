@@ -209,7 +209,9 @@ TEST_F(MembershipTest, QueryNeedsBothSetsUntilTheSwapIsKnown) {
   prepare_move(kA, kD, kE);
   // The swap lands, and only D and E learn of it.
   shard->set_event_observer([&](ShardEvent event, std::size_t) {
-    if (event != ShardEvent::kRecordWrite || shard->get_written_records().back().epoch != 1) return;
+    if (event != ShardEvent::kRecordWrite || shard->get_counters().member_changes == 0 ||
+        shard->get_written_records().back().primary.address != get_node_address(kA))
+      return;
     for (const std::size_t node_index : {kA, kB, kC}) separate_from_joiners(node_index);
     shard->get_process(kA)->pause_for(seconds(2));
   });

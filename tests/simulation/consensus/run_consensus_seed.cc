@@ -51,6 +51,7 @@ class SeedRun {
         shard_.get_events().run_for(timeout_ * random_.draw_integer(6, 36));
         faults_->end_faults();
       } while (!check_liveness());
+      if (!faults_->has_store_lost_data() && random_.draw_event(0.25)) check_store_rollback();
     } catch (const Violation& violation) {
       result.violation = violation.what();
     } catch (const Error& error) {
@@ -93,14 +94,23 @@ class SeedRun {
       if (SimulatedProcess* process = shard_.get_process(node_index)) visit(*process);
   }
 
-  /// Whether the protocol promises to continue from `record` by itself.
-  bool is_survivable(const ShardRecord& record) {
+  /// Only the safety checks apply.
+  void check_store_rollback() {
+    faults_->prepare_store_rollback();
+    faults_->start_faults();
+    shard_.get_events().run_for(30 * timeout_);
+    faults_->end_faults();
+    shard_.get_events().run_for(kSettleTimeouts * timeout_);
+  }
+
+  /// Whether the protocol promises a takeover quorum among `members`.
+  bool has_quorum(const ShardRecord& record, const agreement::MemberSet& members) {
     int member_count = 0;
     int live_count = 0;
     int directory_count = 0;
     int copy_count = 0;
     LogPosition best_position;
-    for (const Member& member : record.members) {
+    for (const Member& member : members) {
       if (member.id == 0) continue;
       ++member_count;
       SimulatedProcess* process = shard_.get_process(get_node_index(member.address));
@@ -115,13 +125,20 @@ class SeedRun {
     const bool is_proven =
         copy_count <= 1 ||
         (record.is_commit_final && best_position >= LogPosition{record.commit_epoch, record.commit_index});
-    if (record.epoch == 0 || live_count >= 2 ||
-        (directory_count == member_count && member_count >= 2 && is_proven))
+    return live_count >= 2 || (directory_count == member_count && member_count >= 2 && is_proven);
+  }
+
+  /// Whether the protocol promises to continue from `record` by itself.
+  bool is_survivable(const ShardRecord& record) {
+    if (record.epoch == 0 || (has_quorum(record, record.members) &&
+                              (!agreement::is_moving(record) || has_quorum(record, record.next_members))))
       return true;
+    const bool has_one_member =
+        std::ranges::count(record.members, MemberId{0}, &Member::id) == kReplicaCount - 1;
     SimulatedProcess* primary =
         shard_.find_process(get_node_index(record.primary.address), record.primary.id);
     return primary != nullptr && primary->get_consensus().get_epoch() == record.epoch &&
-           (primary->get_consensus().get_role() == ConsensusRole::kPrimary || member_count == 1);
+           (primary->get_consensus().get_role() == ConsensusRole::kPrimary || has_one_member);
   }
 
   /// Whether the store has the record that the primary knows, and the primary trusts it.

@@ -52,6 +52,10 @@ std::string RecordText::to_string() const {
   std::string text =
       fmt::format("epoch {}, primary {}, members", record.epoch, describe_member(record.primary));
   for (const Member& member : record.members) text += " " + describe_member(member);
+  if (agreement::is_moving(record)) {
+    text += ", next members";
+    for (const Member& member : record.next_members) text += " " + describe_member(member);
+  }
   text += ", addresses ";
   for (const Address& address : record.addresses) text += get_node_name(get_node_index(address));
   return text;
@@ -220,7 +224,7 @@ void SimulatedShard::deliver_packet(const Packet& packet) {
 
 void SimulatedShard::check_majority() {
   // A recovery starts with one member.
-  if (std::ranges::count(current_members_, MemberId{0}, &Member::id) > 1) return;
+  if (!checks_majority_ || std::ranges::count(current_members_, MemberId{0}, &Member::id) > 1) return;
   checker_.check_majority(agreement::get_majority_value(current_members_, [&](const Member& member) {
     SimulatedProcess* process =
         member.id != 0 ? find_process(get_node_index(member.address), member.id) : nullptr;

@@ -112,6 +112,8 @@ class SimulatedShard {
   void set_addresses(const ShardAddresses& addresses);
   /// The checker accepts a loss when the next recovery's record is written.
   void expect_lossy_recovery() { expects_loss_ = true; }
+  /// For a store whose records may continue two histories, so that no one set of members is the shard's.
+  void end_majority_checks() { checks_majority_ = false; }
   void set_event_observer(std::function<void(ShardEvent, std::size_t node_index)> observer) {
     observer_ = std::move(observer);
   }
@@ -158,6 +160,7 @@ class SimulatedShard {
   /// A majority of these must have stored each committed entry.
   std::array<Member, kReplicaCount> current_members_{};
   bool expects_loss_ = false;
+  bool checks_majority_ = true;
   std::vector<SimulatedDisk> disks_;
   std::array<std::array<std::array<int, 3>, kNodeCount>, kNodeCount> block_counts_{};
   std::vector<Packet> packets_;

@@ -103,6 +103,19 @@ TEST_F(DirectoryStoreTest, OpensFormatVersion1) {
   EXPECT_EQ(raise_epoch(*store, "bank", expected).records.at(0).revision, 10U);
 }
 
+TEST_F(DirectoryStoreTest, RecordKeepsItsNextMembers) {
+  const ShardRecord created = create_cluster(*store, "bank", make_shard_addresses(2))[0];
+  ShardRecord moving = created;
+  const Address spare = Address::resolve("127.0.0.1:8000");
+  moving.next_members = {{{created.addresses[0], 11, 12}, {created.addresses[1], 21, 22}, {spare, 31, 32}}};
+  wait_for_reply([&](auto callback) { store->compare_and_swap("bank", created, moving, callback); });
+  ++moving.revision;
+  EXPECT_EQ(list_shards(*store, "bank").at(0), moving);
+  EXPECT_EQ(raise_epoch(*store, "bank", moving).records.at(0).revision, 3U);
+  EXPECT_THAT([&] { replication::replace_replica(*store, "bank", make_shard_addresses(2)[1][0], spare); },
+              throws_error("belongs to shard 0"));
+}
+
 TEST_F(DirectoryStoreTest, CreationResumesAfterAnInterruptionButFillsNoOtherGap) {
   const std::vector<ShardRecord> records = create_cluster(*store, "bank", make_shard_addresses(3));
   std::filesystem::remove(directory.get_path("store/bank/shard-00002"));
