@@ -46,6 +46,10 @@ class Configuration:
     has_disks: bool = False
     # The store is etcd, whose TCP packets are dropped with the probability `loss`.
     uses_etcd: bool = False
+    # For a Cluster. None is etcd's default.
+    etcd_election_timeout_ms: int | None = None
+    # The zone that fails is that of etcd's leader, and not that of a follower.
+    kills_etcd_leader: bool = False
     max_client_threads: int = 6
     # The endpoints of a client thread share one socket, if the build's generator supports that.
     shares_sockets: bool = False

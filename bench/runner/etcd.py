@@ -27,13 +27,16 @@ class EtcdCluster:
     def format_addresses(self) -> str:
         return ",".join(f"{ip}:{CLIENT_PORT}" for ip in self.member_ips)
 
+    def get_data_directory(self, index: int) -> Path:
+        return self.directory / self.member_ips[index]
+
     def start_member(self, index: int, cpus: Sequence[int]) -> Process:
         ip = self.member_ips[index]
         client_url, peer_url = f"http://{ip}:{CLIENT_PORT}", f"http://{ip}:{PEER_PORT}"
         flags = format_flags(
             {
                 "name": ip,
-                "data_dir": str(self.directory / ip),
+                "data_dir": str(self.get_data_directory(index)),
                 "listen_client_urls": client_url,
                 "advertise_client_urls": client_url,
                 "listen_peer_urls": peer_url,
@@ -52,9 +55,15 @@ class EtcdCluster:
             member.wait_for_output("ready to serve client requests")
         return members
 
+    def _run_etcdctl(self, arguments: str) -> str:
+        return run_command(f"etcdctl --endpoints {self.format_addresses()} --write-out json {arguments}")
+
+    def move_leader(self, index: int) -> None:
+        member = json.loads(self._run_etcdctl("endpoint status"))[index]
+        self._run_etcdctl(f"move-leader {member['Status']['header']['member_id']:x}")
+
     def find_leader_index(self) -> int:
-        command = f"etcdctl --endpoints {self.format_addresses()} endpoint status --write-out json"
-        for member in json.loads(run_command(command)):
+        for member in json.loads(self._run_etcdctl("endpoint status")):
             if member["Status"].get("leader") == member["Status"]["header"]["member_id"]:
                 return self.member_ips.index(member["Endpoint"].rpartition(":")[0])
         raise BenchmarkError(f"no etcd member of {self.format_addresses()} is the leader")

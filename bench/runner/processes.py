@@ -99,10 +99,10 @@ class Process:
         if self._child.poll() is not None:
             raise self.make_error(f"exited early with status {self._child.returncode}")
 
-    def wait_for_output(self, text: str) -> float:
-        """Returns the last time.monotonic() at which the output still lacked `text`."""
+    def wait_for_output(self, text: str, offset: int = 0) -> float:
+        """Returns the last time.monotonic() at which the output from `offset` on still lacked `text`."""
         start_time = absent_time = check_time = time.monotonic()
-        while text not in self.read_output():
+        while text not in self.read_output()[offset:]:
             absent_time = check_time
             self.check_running()
             if absent_time - start_time > START_TIMEOUT_SECONDS:
@@ -135,6 +135,13 @@ class Process:
         self.check_running()
         status = Path(f"/proc/{self._child.pid}/status").read_text()
         return int(re.findall(rf"{field}:\s*(\d+) kB", status)[0]) * 1024
+
+    def read_resource_use(self) -> dict[str, int]:
+        return {
+            "rss_bytes": self.read_memory_bytes("VmRSS"),
+            "descriptors": len(os.listdir(f"/proc/{self._child.pid}/fd")),
+            "threads": len(os.listdir(f"/proc/{self._child.pid}/task")),
+        }
 
     def read_cpu_seconds(self) -> float:
         """Returns the user and kernel time of all threads."""

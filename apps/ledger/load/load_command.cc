@@ -26,7 +26,9 @@ double count_sessions(const LoadCommand& command) {
 
 void check_resources(const LoadCommand& command) {
   const std::size_t file_limit = raise_file_limit();
-  if (command.endpoint_count + command.process.thread_count + kReservedDescriptors > file_limit) {
+  const std::size_t socket_count =
+      command.shares_sockets ? command.process.thread_count : command.endpoint_count;
+  if (socket_count + command.process.thread_count + kReservedDescriptors > file_limit) {
     throw crpc::Error(
         fmt::format("--endpoints {} exceeds the hard limit of {} open files; run several processes",
                     command.endpoint_count, file_limit));

@@ -8,6 +8,7 @@ from . import (
     bulk,
     client,
     coexistence,
+    connections,
     dead_backend,
     dense,
     encryption,
@@ -28,6 +29,7 @@ from . import (
     replicated_peers,
     server,
     sessions,
+    soak,
     sparse,
     stream,
     takeover,
@@ -66,5 +68,7 @@ SCENARIOS: dict[str, Mapping[str, Callable[[Benchmark], Table]]] = {
         rebuild,
         replicated_peers,
         zone,
+        connections,
+        soak,
     )
 }

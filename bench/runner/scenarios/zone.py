@@ -1,33 +1,32 @@
-"""Many shards in three zones. The zone of etcd's leader dies at once, and returns with empty replicas."""
+"""Many shards in three zones. One zone dies at once, and returns with empty replicas."""
 
+import csv
 import json
-import random
+import math
 import signal
 import statistics
 import tempfile
 import time
-from collections.abc import Sequence
-from contextlib import ExitStack
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 from ..benchmark import Benchmark
-from ..configuration import Configuration, Flags, format_flags
-from ..etcd import MEMORY_DIRECTORY, EtcdCluster
-from ..metrics import LoadResult, extract_metrics
-from ..network import get_server_ip
-from ..processes import START_TIMEOUT_SECONDS, BenchmarkError, Process, format_cpus
-from ..report import Metrics, Table
+from ..cluster import ZONE_COUNT, Cluster, find_primary_zone
+from ..configuration import Configuration, Flags
+from ..etcd import MEMORY_DIRECTORY
+from ..metrics import extract_metrics
+from ..processes import BenchmarkError, Process, format_cpus
+from ..report import Metrics, Table, format_microseconds
 from ..shapes import STANDARD_LOSS
-from ..trial import EXIT_TIMEOUT_SECONDS, REPLICATED_SERVICE, SERVER_PORT, Environment
+from ..trial import EXIT_TIMEOUT_SECONDS, Environment
 
-ZONE_COUNT = 3
 REPLICA_THREAD_COUNT = 2
 MIN_CPU_COUNT = 4
 # The random arrivals alone leave gaps of up to about 30 ms.
 CALLS_PER_SECOND_PER_SHARD = 300
-# A takeover waits for etcd's new leader. etcd's default is 1,000 ms.
+# A takeover waits for etcd's new leader.
 ETCD_ELECTION_TIMEOUT_MS = 100
 # More than the replicas' default election_timeout of 50 ms.
 MAX_GAP_US = 50_000 + 250_000
@@ -37,204 +36,208 @@ OUTAGE_SECONDS = 3
 # The load continues this long after the zone has returned, or until the end of a longer --seconds.
 REBUILD_SECONDS = 6
 
-ShardStatus = dict[str, Any]
+
+@dataclass(frozen=True)
+class Gap:
+    """Between two successes of a shard, in seconds of time.monotonic()."""
+
+    start_time: float = 0
+    end_time: float = 0
 
 
-def get_replica_address(shard_index: int, zone: int) -> str:
-    """A zone is one IP address, which its etcd member has too."""
-    return f"{get_server_ip(zone)}:{SERVER_PORT + shard_index}"
+def read_longest_gaps(history_path: Path) -> dict[int, Gap]:
+    """Returns one for each shard index."""
+    gaps: dict[int, Gap] = {}
+    success_times: dict[int, float] = {}
+    with history_path.open() as history:
+        for row in csv.DictReader(history):
+            if row["status"] == "ok":
+                index, end_time = int(row["server_index"]), int(row["finished_ns"]) / 1e9
+                start_time, longest = success_times.get(index, end_time), gaps.get(index, Gap())
+                if end_time - start_time > longest.end_time - longest.start_time:
+                    gaps[index] = Gap(start_time, end_time)
+                success_times[index] = end_time
+    return gaps
+
+
+def watch_outputs(texts: Mapping[Process, str], end_time: float) -> dict[Process, float]:
+    """Returns when each process next printed its text, for those that did before `end_time`."""
+    offsets = {process: len(process.read_output()) for process in texts}
+    times: dict[Process, float] = {}
+    while time.monotonic() < end_time:
+        for process, text in texts.items():
+            if process not in times and text in process.read_output()[offsets[process] :]:
+                times[process] = time.monotonic()
+        time.sleep(0.002)
+    return times
+
+
+def measure_cores(groups: Mapping[str, Sequence[Process]], seconds: float) -> Metrics:
+    def read_cpu_seconds() -> Metrics:
+        return {name: sum(process.read_cpu_seconds() for process in group) for name, group in groups.items()}
+
+    initial_seconds, start_time = read_cpu_seconds(), time.monotonic()
+    time.sleep(seconds)
+    elapsed_seconds = time.monotonic() - start_time
+    return {
+        name: (value - initial_seconds[name]) / elapsed_seconds for name, value in read_cpu_seconds().items()
+    }
+
+
+def format_distribution(times: Sequence[float], origin: float) -> str:
+    """Returns the time from `origin` until the first, half, 90% and the last of `times`."""
+    ordered = sorted(times)
+    values = [ordered[max(0, math.ceil(share * len(ordered)) - 1)] for share in (0, 0.5, 0.9, 1)]
+    return " / ".join(format_microseconds(1e6 * (value - origin)) for value in values)
 
 
 class ZoneTrial:
-    """The load has the last CPU, and etcd an eighth of the CPUs, so that the replicas cannot starve it."""
+    """The load has the last CPU, and etcd a quarter of the CPUs, so that the replicas cannot starve it."""
 
     def __init__(self, environment: Environment, shard_count: int, configuration: Configuration) -> None:
         self._environment = environment
-        self._shard_count = shard_count
         self._configuration = configuration
         cpus = environment.cpus
         if len(cpus) < MIN_CPU_COUNT:
             raise BenchmarkError(f"--cpus has {len(cpus)} CPUs; this case needs at least {MIN_CPU_COUNT}")
-        etcd_cpu_count = max(1, len(cpus) // 8)
-        self._etcd_cpus, self._server_cpus = cpus[:etcd_cpu_count], cpus[etcd_cpu_count:-1]
+        etcd_cpu_count = len(cpus) // 4
         self._client_cpus = cpus[-1:]
-        self._processes = ExitStack()
-        # By zone and shard.
-        self._replicas: dict[int, list[Process]] = {}
-        self._store_flags: Flags = {}
-        self._key_flags: Flags = {"key_file": str(environment.key_file)}
+        self._cluster = Cluster(
+            environment,
+            configuration,
+            shard_count,
+            cpus[:etcd_cpu_count],
+            [cpus[etcd_cpu_count:-1]] * ZONE_COUNT,
+        )
+        self._dead_zone = 0
+        # The shards whose primary is in the dead zone.
+        self._failed_shards: list[int] = []
+        self._etcd_election_time: float | None = None
+        self._swap_times: list[float] = []
+        self.note = ""
 
     def run_trial(self) -> Metrics:
         network = self._environment.network
-        network.configure_link(self._configuration.get_link())
-        with self._processes as processes:
-            directory = Path(processes.enter_context(tempfile.TemporaryDirectory(dir=MEMORY_DIRECTORY)))
-            ips = [get_server_ip(zone) for zone in range(ZONE_COUNT)]
-            etcd = EtcdCluster(directory, ips, ETCD_ELECTION_TIMEOUT_MS)
-            etcd_members = etcd.start_members(processes, [self._etcd_cpus] * ZONE_COUNT)
-            self._store_flags = {"store": f"etcd:{etcd.format_addresses()}", "service": REPLICATED_SERVICE}
-            self._create_shards()
+        with self._cluster as cluster, tempfile.NamedTemporaryFile(dir=MEMORY_DIRECTORY) as history:
+            cluster.start_service()
             initial_counters = network.read_counters()
             fault_time = time.monotonic() + CONNECT_SECONDS + FAULT_START_SECONDS
-            load = self._start_load()
-            time.sleep(CONNECT_SECONDS)
-            initial_statuses, dead_zone = self._read_statuses(), etcd.find_leader_index()
-            time.sleep(max(0, fault_time - time.monotonic()))
-            # The partition makes the deaths simultaneous, and keeps the kernel from answering for them.
-            with network.partition_server(dead_zone):
-                for process in (etcd_members[dead_zone], *self._replicas[dead_zone]):
-                    process.send_signal(signal.SIGKILL)
-                time.sleep(OUTAGE_SECONDS)
-            return_time = time.monotonic()
-            processes.enter_context(etcd.start_member(dead_zone, self._etcd_cpus))
-            self._start_zone(dead_zone)
-            self._wait_until_healthy()
-            rebuild_seconds = time.monotonic() - return_time
-            load.wait_for_success(self._environment.get_seconds(self._configuration) + EXIT_TIMEOUT_SECONDS)
-            result = json.loads(load.read_last_line("{"))
-            if result["start_ns"] / 1e9 > fault_time:
-                raise load.make_error("started its load after the fault")
-            metrics = extract_metrics(result, network.read_counter_increase(initial_counters))
-            statuses = self._read_statuses()
-            self._audit_balances(result, statuses)
-        return {
-            **metrics,
-            **compute_zone_metrics(result, dead_zone, initial_statuses, statuses),
-            "rebuild_us": 1e6 * rebuild_seconds,
-            "busy_poll": False,
-        }
-
-    def _start_program(self, words: list[str], flags: Flags, cpus: Sequence[int]) -> Process:
-        program = self._environment.get_build(self._configuration).bin_directory / words[0]
-        return self._processes.enter_context(Process([str(program), *words[1:], *format_flags(flags)], cpus))
-
-    def _get_ledger_flags(self) -> Flags:
-        return {
-            **self._key_flags,
-            "accounts": self._configuration.account_count,
-            "faults": self._configuration.format_faults(),
-            "seed": random.getrandbits(31),
-        }
-
-    def _create_shards(self) -> None:
-        """Each zone has a third of the first primaries."""
-        words = ["crpc", "cluster", "create"]
-        for index in range(self._shard_count):
-            zones = [(index + offset) % ZONE_COUNT for offset in range(ZONE_COUNT)]
-            words += ["--shard", ",".join(get_replica_address(index, zone) for zone in zones)]
-        creation = self._start_program(words, self._store_flags, self._client_cpus)
-        creation.wait_for_success(START_TIMEOUT_SECONDS)
-        for zone in range(ZONE_COUNT):
-            self._start_zone(zone)
-        self._wait_until_healthy()
-
-    def _start_zone(self, zone: int) -> None:
-        words = ["crpc-ledger", "serve", *self._environment.extra_serve_arguments]
-        flags: Flags = {**self._store_flags, "threads": REPLICA_THREAD_COUNT}
-        self._replicas[zone] = [
-            self._start_program(
-                words,
-                {**flags, **self._get_ledger_flags(), "listen": get_replica_address(index, zone)},
-                self._server_cpus,
+            with self._start_load(history.name) as load:
+                groups = {"replica_cores": list(cluster.replicas.values()), "etcd_cores": cluster.etcd_members}
+                metrics = measure_cores(groups, CONNECT_SECONDS)
+                initial_statuses = cluster.read_statuses()
+                zone_offset = 0 if self._configuration.kills_etcd_leader else 1
+                self._dead_zone = (cluster.etcd.find_leader_index() + zone_offset) % ZONE_COUNT
+                self._failed_shards = [
+                    status["index"]
+                    for status in initial_statuses
+                    if find_primary_zone(status) == self._dead_zone
+                ]
+                time.sleep(max(0, fault_time - time.monotonic()))
+                self._kill_zone()
+                metrics["rebuild_us"] = 1e6 * self._rebuild_zone()
+                seconds = self._environment.get_seconds(self._configuration)
+                load.wait_for_success(seconds + EXIT_TIMEOUT_SECONDS)
+                result = json.loads(load.read_last_line("{"))
+                if result["start_ns"] / 1e9 > fault_time:
+                    raise load.make_error("started its load after the fault")
+            metrics |= extract_metrics(result, network.read_counter_increase(initial_counters))
+            cluster.audit_balances([result])
+            # One takeover replaces a dead primary.
+            metrics["needless_takeover_count"] = sum(
+                after["epoch"] - before["epoch"] - (before["index"] in self._failed_shards)
+                for before, after in zip(initial_statuses, cluster.read_statuses())
             )
-            for index in range(self._shard_count)
-        ]
+            self._describe_phases(read_longest_gaps(Path(history.name)))
+        return {**metrics, **self._summarize_gaps(result["servers"]), "busy_poll": False}
 
-    def _start_load(self) -> Process:
+    def _start_load(self, history_path: str) -> Process:
         flags: Flags = {
-            **self._configuration.load_flags,
-            **self._get_ledger_flags(),
-            "cluster": ",".join(get_replica_address(0, zone) for zone in range(ZONE_COUNT)),
-            "service": REPLICATED_SERVICE,
-            "threads": len(self._client_cpus),
             "cpus": format_cpus(self._client_cpus),
             "start_at_unix_ns": round((time.time() + CONNECT_SECONDS) * 1e9),
-            "seconds": self._environment.get_seconds(self._configuration),
-            "json": True,
-            "quiet": True,
+            "history": history_path,
+            "history_details": True,
         }
-        words = ["crpc-ledger", "load", *self._environment.extra_load_arguments]
-        return self._start_program(words, flags, self._client_cpus)
+        return self._cluster.start_load(flags, self._client_cpus)
 
-    def _read_statuses(self) -> list[ShardStatus]:
-        flags: Flags = {**self._store_flags, **self._key_flags, "json": True}
-        process = self._start_program(["crpc", "cluster", "status"], flags, self._etcd_cpus)
-        process.wait_for_success(START_TIMEOUT_SECONDS)
-        statuses: list[ShardStatus] = json.loads(process.read_last_line("{"))["shards"]
-        return statuses
+    def _kill_zone(self) -> None:
+        cluster, dead_zone = self._cluster, self._dead_zone
+        live_zones = [zone for zone in range(ZONE_COUNT) if zone != dead_zone]
+        etcd_members = [cluster.etcd_members[zone] for zone in live_zones]
+        backups = [[cluster.replicas[index, zone] for zone in live_zones] for index in self._failed_shards]
+        texts = dict.fromkeys(etcd_members, "became leader")
+        texts |= dict.fromkeys((backup for pair in backups for backup in pair), "taking over")
+        # The partition makes the deaths simultaneous, and keeps the kernel from answering for them.
+        with self._environment.network.partition_server(dead_zone):
+            cluster.etcd_members[dead_zone].send_signal(signal.SIGKILL)
+            for index in range(cluster.shard_count):
+                cluster.replicas[index, dead_zone].send_signal(signal.SIGKILL)
+            times = watch_outputs(texts, time.monotonic() + OUTAGE_SECONDS)
+        self._etcd_election_time = min((times[item] for item in etcd_members if item in times), default=None)
+        self._swap_times = [min(times.get(backup, math.inf) for backup in pair) for pair in backups]
 
-    def _wait_until_healthy(self) -> None:
-        deadline = time.monotonic() + START_TIMEOUT_SECONDS
-        while unhealthy := [status for status in self._read_statuses() if not status["is_healthy"]]:
-            for replicas in self._replicas.values():
-                for replica in replicas:
-                    replica.check_running()
-            if time.monotonic() > deadline:
-                raise BenchmarkError(
-                    f"{len(unhealthy)} shards are not healthy after {START_TIMEOUT_SECONDS} s: {unhealthy[0]}"
-                )
-            time.sleep(0.1)
+    def _rebuild_zone(self) -> float:
+        """Returns the seconds until all shards are healthy, which include the start of the processes."""
+        start_time = time.monotonic()
+        self._cluster.start_etcd_member(self._dead_zone)
+        for index in range(self._cluster.shard_count):
+            self._cluster.start_replica(index, self._dead_zone)
+        self._cluster.wait_until_healthy()
+        return time.monotonic() - start_time
 
-    def _audit_balances(self, result: LoadResult, statuses: list[ShardStatus]) -> None:
-        """The primaries' balances must be those that the responses imply, unless an outcome is unknown."""
-        if result["executions"]["unknown"] > 0:
-            return
-        digest = 0
-        for index, status in enumerate(statuses):
-            addresses = [get_replica_address(index, zone) for zone in range(ZONE_COUNT)]
-            if status["primary"] is None:
-                raise BenchmarkError(f"shard {index} has no primary after the load: {status}")
-            primary = self._replicas[addresses.index(status["primary"])][index]
-            primary.send_signal(signal.SIGUSR1)
-            primary.wait_for_output("balance_digest")
-            digest += json.loads(primary.read_last_line("{"))["balance_digest"]
-        if digest % 2**64 != result["balance_digest"]:
-            raise BenchmarkError(
-                f"the shards' balance_digest is {digest % 2**64}, but the load's {result['balance_digest']}"
-            )
+    def _summarize_gaps(self, shards: Sequence[Metrics]) -> Metrics:
+        gaps_us = {index: 1000 * shard["longest_gap_ms"] for index, shard in enumerate(shards)}
+        failed_gaps_us = [gaps_us.pop(index) for index in self._failed_shards]
+        if not failed_gaps_us or not gaps_us:
+            raise BenchmarkError(f"the dead zone had {len(failed_gaps_us)} of {len(shards)} primaries")
+        return {
+            "gap_us": max(failed_gaps_us),
+            "median_gap_us": statistics.median(failed_gaps_us),
+            "others_gap_us": max(gaps_us.values()),
+        }
 
-
-def compute_zone_metrics(
-    result: LoadResult, dead_zone: int, initial_statuses: list[ShardStatus], statuses: list[ShardStatus]
-) -> Metrics:
-    """The other shards are those whose primary was not in `dead_zone`."""
-    gaps_us, other_gaps_us, needless_takeover_count = [], [], 0
-    for index, (shard, before, after) in enumerate(zip(result["servers"], initial_statuses, statuses)):
-        if before["primary"] == get_replica_address(index, dead_zone):
-            gaps_us.append(1000 * shard["longest_gap_ms"])
-        else:
-            other_gaps_us.append(1000 * shard["longest_gap_ms"])
-            needless_takeover_count += after["epoch"] != before["epoch"]
-    if not gaps_us or not other_gaps_us:
-        raise BenchmarkError(f"the dead zone had {len(gaps_us)} of {len(statuses)} primaries")
-    return {
-        "gap_us": max(gaps_us),
-        "median_gap_us": statistics.median(gaps_us),
-        "others_gap_us": max(other_gaps_us),
-        "needless_takeover_count": needless_takeover_count,
-    }
+    def _describe_phases(self, gaps: Mapping[int, Gap]) -> None:
+        failed_gaps = [gaps[index] for index in self._failed_shards]
+        fault_time = statistics.median(gap.start_time for gap in failed_gaps)
+        if self._etcd_election_time:
+            self.note = f"etcd leader {format_microseconds(1e6 * (self._etcd_election_time - fault_time))}; "
+        self.note += f"swap {format_distribution(self._swap_times, fault_time)}; "
+        self.note += f"success {format_distribution([gap.end_time for gap in failed_gaps], fault_time)}"
 
 
 def measure_zone_failure(shard_count: int, benchmark: Benchmark) -> Table:
     seconds = FAULT_START_SECONDS + OUTAGE_SECONDS + REBUILD_SECONDS
     load = Configuration(
         {"endpoints": 1, "sessions": 4, "rate": CALLS_PER_SECOND_PER_SHARD * shard_count},
+        server_threads=REPLICA_THREAD_COUNT,
         is_replicated=True,
+        etcd_election_timeout_ms=ETCD_ELECTION_TIMEOUT_MS,
+        kills_etcd_leader=True,
         loss=STANDARD_LOSS,
         seconds=seconds,
         minimum_seconds=seconds,
     )
-    label = f"{shard_count} shards"
+    judged_rows = {"etcd's leader": load, "an etcd follower": replace(load, kills_etcd_leader=False)}
+    slow_load = replace(load, etcd_election_timeout_ms=None).with_flags(timeout_ms=5000)
+    notes = ["from the fault until the first / half / 90% / the last of the failed shards, in each run:"]
+
+    def measure_row(configuration: Configuration) -> Metrics:
+        trial = ZoneTrial(benchmark.environment, shard_count, configuration)
+        metrics = trial.run_trial()
+        notes.append(f"{benchmark.environment.get_build(configuration).name}: {trial.note}")
+        return metrics
+
     metrics = ["gap_us", "median_gap_us", "others_gap_us", "needless_takeover_count", "rebuild_us"]
     table = Table(
-        f"a zone is down for {OUTAGE_SECONDS} s; etcd's election timeout is {ETCD_ELECTION_TIMEOUT_MS} ms",
-        [*metrics, "failure_fraction", "unknown_fraction", "p50_us"],
-        benchmark.measure_rows(
-            {label: load}, lambda row: ZoneTrial(benchmark.environment, shard_count, row).run_trial()
-        ),
+        f"a zone of {shard_count} shards is down for {OUTAGE_SECONDS} s, with one member of etcd, whose "
+        f"election timeout is {ETCD_ELECTION_TIMEOUT_MS} ms",
+        [*metrics, "failure_fraction", "unknown_fraction", "p50_us", "replica_cores", "etcd_cores"],
+        benchmark.measure_rows({**judged_rows, "the leader, at etcd's default 1 s": slow_load}, measure_row),
+        notes=notes,
     )
-    for metric, limit in ("gap_us", MAX_GAP_US), ("needless_takeover_count", 0), ("unknown_fraction", 0):
-        table.check_metric(label, metric, limit)
+    for label in judged_rows:
+        for metric, limit in ("gap_us", MAX_GAP_US), ("needless_takeover_count", 0), ("unknown_fraction", 0):
+            table.check_metric(label, metric, limit)
     return table
 
 
