@@ -74,7 +74,8 @@ HttpRequest make_transaction(const StoreRequest& request) {
   json success = reads;
   success.insert(success.begin(), make_write(key, encode_record(*request.replacement)));
   return {kTransactionPath,
-          json{{"compare", json::array({comparison})}, {"success", success}, {"failure", reads}}.dump()};
+          json{{"compare", json::array({comparison})}, {"success", success}, {"failure", reads}}.dump(),
+          /*is_write=*/true};
 }
 
 /// `offset` counts the responses of a Txn from the end.
@@ -135,9 +136,11 @@ HttpRequest make_identity_write(const StoreIdentity& identity) {
                            {"mod_revision", std::to_string(identity.mod_revision)}};
   const json value = {
       {"id", identity.id}, {"cluster_id", identity.cluster_id}, {"raft_index", identity.raft_index}};
-  return {kTransactionPath, json{{"compare", json::array({comparison})},
-                                 {"success", json::array({make_write(kIdentityKey, value.dump())})}}
-                                .dump()};
+  return {kTransactionPath,
+          json{{"compare", json::array({comparison})},
+               {"success", json::array({make_write(kIdentityKey, value.dump())})}}
+              .dump(),
+          /*is_write=*/true};
 }
 
 class EtcdStore final : public RequestStore {
@@ -209,7 +212,8 @@ class EtcdStore final : public RequestStore {
     if (retained_revisions_ == 0 || revision % retained_revisions_ != 0 || revision == retained_revisions_)
       return;
     client_.post_request(
-        {"v3/kv/compaction", json{{"revision", std::to_string(revision - retained_revisions_)}}.dump()},
+        {"v3/kv/compaction", json{{"revision", std::to_string(revision - retained_revisions_)}}.dump(),
+         /*is_write=*/true},
         [](const HttpResult&) {});
   }
 

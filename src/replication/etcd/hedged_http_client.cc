@@ -10,6 +10,7 @@
 #include <list>
 #include <mutex>
 #include <system_error>
+#include <utility>
 
 #include "util/start_thread.h"
 
@@ -20,11 +21,11 @@ using std::chrono::milliseconds;
 
 /// Above a usual write of etcd, and far below TCP's retransmission timeout of 200 ms.
 constexpr milliseconds kHedgeDelay{10};
-/// Once every server has a copy, further copies follow after this time or a quarter of the request's age. An
-/// etcd member drops a request that it has forwarded to a dead leader, so only a new copy gets an answer
-/// after the election.
-constexpr milliseconds kMinRepeatInterval{50};
-constexpr milliseconds kKeepaliveInterval{5000};
+/// Once every server has a copy, further copies follow after a quarter of the request's age, within these
+/// bounds.
+constexpr milliseconds kMinRepeatInterval{25};
+constexpr milliseconds kMaxRepeatInterval{500};
+constexpr milliseconds kKeepaliveInterval{20'000};
 constexpr std::size_t kMaxResponseBytes = std::size_t{16} << 20;
 
 template <auto kRelease>
@@ -74,8 +75,7 @@ class HedgedHttpClient::Loop {
 
   void post_request(HttpRequest request, ResultCallback callback) {
     const std::lock_guard lock(mutex_);
-    new_requests_.push_back(std::make_shared<Request>(
-        Request{std::move(request), std::move(callback), get_time() + options_.timeout}));
+    new_callers_.emplace_back(std::move(request), Caller{std::move(callback), get_time() + options_.timeout});
     curl_multi_wakeup(multi_.get());
   }
 
@@ -87,13 +87,20 @@ class HedgedHttpClient::Loop {
     std::string error{};
   };
 
-  struct Request {
-    HttpRequest http;
-    /// Empty in a keepalive, and after completion.
+  struct Caller {
     ResultCallback callback;
     TimePoint deadline;
+    /// An earlier attempt may return a state that precedes a write which the caller knows.
+    std::uint64_t min_attempt_number = 0;
+  };
+
+  struct Request {
+    HttpRequest http;
+    /// In the order of their deadlines. Empty in a keepalive, and after completion.
+    std::list<Caller> callers{};
+    TimePoint start_time = get_time();
     TimePoint next_attempt_time{};
-    std::size_t first_server_index = 0;
+    std::size_t next_server_index = 0;
     std::size_t attempt_count = 0;
   };
 
@@ -102,6 +109,8 @@ class HedgedHttpClient::Loop {
     CURLM* multi;
     std::shared_ptr<Request> request;
     std::size_t server_index;
+    std::uint64_t number;
+    TimePoint start_time = get_time();
     std::unique_ptr<CURL, CurlDeleter<curl_easy_cleanup>> handle{curl_easy_init()};
     std::string response{};
     std::array<char, CURL_ERROR_SIZE> error{};
@@ -124,31 +133,60 @@ class HedgedHttpClient::Loop {
     }
   }
 
+  void add_caller(const HttpRequest& http, Caller caller) {
+    caller.min_attempt_number = last_attempt_number_ + 1;
+    auto request = std::ranges::find_if(
+        requests_, [&](const auto& other) { return !other->callers.empty() && other->http == http; });
+    if (request == requests_.end()) {
+      request = requests_.insert(request, std::make_shared<Request>(Request{
+                                              .http = http, .next_server_index = preferred_server_index_}));
+    }
+    (*request)->callers.push_back(std::move(caller));
+  }
+
   /// Returns when it next has work.
   TimePoint advance_requests() {
-    {
-      const std::lock_guard lock(mutex_);
-      requests_.splice(requests_.end(), new_requests_);
-    }
+    std::unique_lock lock(mutex_);
+    auto new_callers = std::exchange(new_callers_, {});
+    lock.unlock();
+    for (auto& [http, caller] : new_callers) add_caller(http, std::move(caller));
     const TimePoint now = get_time();
     TimePoint wake_time = TimePoint::max();
     for (const std::shared_ptr<Request>& request : requests_) {
-      if (request->callback && now >= request->deadline) {
-        std::exchange(request->callback, nullptr)({.error = describe_servers()});
-      }
-      if (!request->callback) continue;
+      std::list<Caller>& callers = request->callers;
+      for (; !callers.empty() && now >= callers.front().deadline; callers.pop_front())
+        callers.front().callback({.error = describe_servers()});
+      if (callers.empty()) continue;
       if (now >= request->next_attempt_time) {
-        if (request->attempt_count == 0) request->first_server_index = preferred_server_index_;
-        start_attempt(request, (request->first_server_index + request->attempt_count) % servers_.size());
-        const Duration age = now - (request->deadline - options_.timeout);
-        request->next_attempt_time = now + (request->attempt_count < servers_.size()
-                                                ? kHedgeDelay
-                                                : std::max<Duration>(kMinRepeatInterval, age / 4));
+        if (const std::optional<std::size_t> index = select_server(*request)) start_attempt(request, *index);
+        request->next_attempt_time = now + get_attempt_interval(*request, now);
       }
-      wake_time = std::min({wake_time, request->next_attempt_time, request->deadline});
+      wake_time = std::min({wake_time, request->next_attempt_time, callers.front().deadline});
     }
-    requests_.remove_if([](const auto& request) { return !request->callback; });
+    requests_.remove_if([](const auto& request) { return request->callers.empty(); });
     return wake_time;
+  }
+
+  /// Skips the servers that have a copy of a read, or that have not accepted the connection for a write.
+  std::optional<std::size_t> select_server(const Request& request) const {
+    for (std::size_t offset = 0; offset < servers_.size(); ++offset) {
+      const std::size_t index = (request.next_server_index + offset) % servers_.size();
+      const bool is_skipped = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+        if (attempt.request.get() != &request || attempt.server_index != index) return false;
+        long sent_bytes = 0;
+        curl_easy_getinfo(attempt.handle.get(), CURLINFO_REQUEST_SIZE, &sent_bytes);
+        return !request.http.is_write || sent_bytes == 0;
+      });
+      if (!is_skipped) return index;
+    }
+    return request.http.is_write ? std::optional(request.next_server_index) : std::nullopt;
+  }
+
+  Duration get_attempt_interval(const Request& request, TimePoint now) const {
+    if (request.attempt_count >= servers_.size())
+      return std::clamp<Duration>((now - request.start_time) / 4, kMinRepeatInterval, kMaxRepeatInterval);
+    // Hedging every read would triple the load of servers that are slow because of their load.
+    return request.http.is_write ? kHedgeDelay : std::max<Duration>(kHedgeDelay, 2 * latest_latency_);
   }
 
   /// Returns when it next has work.
@@ -156,19 +194,21 @@ class HedgedHttpClient::Loop {
     const TimePoint now = get_time();
     for (std::size_t index = 0; index < servers_.size(); ++index) {
       if (now < servers_[index].keepalive_time) continue;
-      start_attempt(std::make_shared<Request>(Request{keepalive_, nullptr, now + options_.timeout}), index);
+      start_attempt(std::make_shared<Request>(Request{keepalive_}), index);
     }
     return std::ranges::min_element(servers_, {}, &Server::keepalive_time)->keepalive_time;
   }
 
   void start_attempt(const std::shared_ptr<Request>& request, std::size_t server_index) {
     ++request->attempt_count;
+    request->next_server_index = (server_index + 1) % servers_.size();
     Server& server = servers_[server_index];
     server.keepalive_time = get_time() + kKeepaliveInterval;
     Attempt& attempt = attempts_.emplace_back();
     attempt.multi = multi_.get();
     attempt.request = request;
     attempt.server_index = server_index;
+    attempt.number = ++last_attempt_number_;
     if (attempt.handle) set_attempt_options(attempt);
     if (curl_multi_add_handle(multi_.get(), attempt.handle.get()) != CURLM_OK) {
       server.error = "libcurl cannot start a request";
@@ -178,12 +218,11 @@ class HedgedHttpClient::Loop {
 
   void set_attempt_options(Attempt& attempt) const {
     CURL* handle = attempt.handle.get();
-    const auto timeout = std::chrono::ceil<milliseconds>(attempt.request->deadline - get_time());
     curl_easy_setopt(handle, CURLOPT_URL,
                      (servers_[attempt.server_index].url + attempt.request->http.path).c_str());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, attempt.request->http.body.c_str());
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
-    curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max<long>(timeout.count(), 1));
+    curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(options_.timeout / milliseconds(1)));
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(handle, CURLOPT_PROXY, "");  // Ignores http_proxy of the environment.
     curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, attempt.error.data());
@@ -214,9 +253,17 @@ class HedgedHttpClient::Loop {
       Request& request = *attempt->request;
       std::string& error = servers_[attempt->server_index].error;
       error = get_attempt_error(*attempt, message->data.result);
-      if (error.empty() && request.callback) {
+      if (error.empty() && !request.callers.empty()) {
         preferred_server_index_ = attempt->server_index;
-        std::exchange(request.callback, nullptr)({.body = std::move(attempt->response)});
+        latest_latency_ = get_time() - attempt->start_time;
+        const HttpResult result{.body = std::move(attempt->response)};
+        for (Caller& caller : std::exchange(request.callers, {})) {
+          if (attempt->number >= caller.min_attempt_number) {
+            caller.callback(result);
+          } else {
+            add_caller(request.http, std::move(caller));
+          }
+        }
       } else if (request.attempt_count < servers_.size()) {
         request.next_attempt_time = {};
       }
@@ -250,11 +297,14 @@ class HedgedHttpClient::Loop {
   std::unique_ptr<CURLM, CurlDeleter<curl_multi_cleanup>> multi_;
   std::vector<Server> servers_;
   std::size_t preferred_server_index_ = 0;
+  /// Of the latest attempt that has answered a caller.
+  Duration latest_latency_ = milliseconds(100);
+  std::uint64_t last_attempt_number_ = 0;
   std::list<std::shared_ptr<Request>> requests_;
   std::list<Attempt> attempts_;
   std::mutex mutex_;
   /// Guarded by `mutex_`.
-  std::list<std::shared_ptr<Request>> new_requests_;
+  std::vector<std::pair<HttpRequest, Caller>> new_callers_;
   std::jthread thread_;
 };
 

@@ -17,16 +17,22 @@ struct HttpResult {
 };
 
 struct HttpRequest {
+  friend bool operator==(const HttpRequest&, const HttpRequest&) = default;
+
   /// Without the leading slash.
   std::string path;
   std::string body;
+  /// An etcd member drops a write that it has forwarded to a dead leader, so only a new copy gets an answer
+  /// after the election. It repeats or refuses a read, so a second copy of that would only add load.
+  bool is_write = false;
 };
 
 /// Returns `origin` with the path "/", or nothing unless `origin` is SCHEME://HOST:PORT.
 std::optional<std::string> make_url(const std::string& origin);
 
 /// POSTs idempotent requests to equivalent servers, from a thread of its own. A request goes to the server
-/// that answered last, and to further ones while it has no answer. The first answer counts.
+/// that answered last, and to further ones while it has no answer. The first answer counts. Equal
+/// requests share their copies, so that a caller's repetitions add no load to slow servers.
 class HedgedHttpClient {
  public:
   using ResultCallback = std::function<void(const HttpResult&)>;
@@ -36,7 +42,7 @@ class HedgedHttpClient {
   /// Waits for a running callback, and drops the others.
   ~HedgedHttpClient();
 
-  /// Thread-safe, and callbacks may call it.
+  /// The answer is to a copy that was sent after this call. Thread-safe, and callbacks may call it.
   void post_request(HttpRequest request, ResultCallback callback);
 
  private:

@@ -1,0 +1,117 @@
+// What a process sends to members of etcd that are too slow to answer.
+
+#include "replication/etcd/hedged_http_client.h"
+
+#include <poll.h>
+
+#include "process/operations/etcd_cluster.h"
+#include "unit/replication/storage/store_contract.h"
+
+namespace crpc::test {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::detail::HttpResult;
+
+/// Accepts connections, and answers only on demand.
+class SilentServer {
+ public:
+  SilentServer() {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof(address);
+    if (bind(listener_.get(), reinterpret_cast<sockaddr*>(&address), size) != 0 ||
+        listen(listener_.get(), SOMAXCONN) != 0 ||
+        getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0)
+      throw Error("cannot listen on the loopback address");
+    address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+  }
+
+  const std::string& get_address() const { return address_; }
+
+  /// An unanswered request occupies its connection, so this is also the number of requests.
+  std::size_t count_connections() {
+    for (int descriptor = 0; (descriptor = accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)) >= 0;)
+      connections_.emplace_back(descriptor);
+    return connections_.size();
+  }
+
+  /// Waits for the next request that contains `text`, and returns its connection.
+  int receive_request(std::string_view text) {
+    for (int count = 0; count < 60'000; ++count, std::this_thread::sleep_for(1ms)) {
+      count_connections();
+      for (const detail::FileDescriptor& connection : connections_) {
+        std::array<char, 4096> bytes{};
+        if (recv(connection.get(), bytes.data(), bytes.size() - 1, MSG_DONTWAIT) > 0 &&
+            std::string_view(bytes.data()).find(text) != std::string_view::npos)
+          return connection.get();
+      }
+    }
+    throw Error(fmt::format("no request with '{}' has arrived", text));
+  }
+
+  static void send_response(int connection, std::string_view body) {
+    const std::string bytes =
+        fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
+    ASSERT_EQ(send(connection, bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
+  }
+
+ private:
+  detail::FileDescriptor listener_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
+  std::string address_;
+  std::vector<detail::FileDescriptor> connections_;
+};
+
+/// Submits a request 20 times, as a replica repeats it. Returns the copies that three members get in 1 s.
+std::size_t count_copies(const std::function<void(ConfigurationStore&)>& submit_request) {
+  std::array<SilentServer, 3> servers;
+  const auto store = replication::open_store(fmt::format("etcd:{},{},{}", servers[0].get_address(),
+                                                         servers[1].get_address(), servers[2].get_address()),
+                                             {.timeout = 60s});
+  const auto start_time = std::chrono::steady_clock::now();
+  for (int index = 1; index <= 20; ++index) {
+    submit_request(*store);
+    std::this_thread::sleep_until(start_time + index * 50ms);
+  }
+  std::size_t count = 0;
+  for (SilentServer& server : servers) count += server.count_connections();
+  return count - std::min(count, servers.size());  // Each also has a keepalive.
+}
+
+TEST(HedgedHttpClient, RepeatedReadsReachEachSlowMemberOnce) {
+  EXPECT_LE(count_copies([](ConfigurationStore& store) { store.read_record("bank", 0, [](const auto&) {}); }),
+            3U);
+}
+
+TEST(HedgedHttpClient, RepeatedSwapsShareOneScheduleOfCopies) {
+  ShardRecord record;
+  record.shard_count = 1;
+  record.addresses = make_shard_addresses(1).front();
+  const auto submit_swap = [&](ConfigurationStore& store) {
+    store.compare_and_swap("bank", record, record, [](const auto&) {});
+  };
+  EXPECT_LE(count_copies(submit_swap), 30U);
+}
+
+// The earlier response may predate a write that the second caller knows.
+TEST(HedgedHttpClient, ResponseAnswersNoRequestThatWasPostedAfterItsCopyWasSent) {
+  SilentServer server;
+  std::array<std::promise<std::string>, 2> bodies;
+  replication::detail::HedgedHttpClient client({"http://" + server.get_address() + "/"}, {.timeout = 60s},
+                                               {"keepalive", "{}"});
+  const auto post_read = [&](std::promise<std::string>& body) {
+    client.post_request({"read", "{}"}, [&body](const HttpResult& result) { body.set_value(result.body); });
+  };
+  post_read(bodies[0]);
+  const int connection = server.receive_request("/read");
+  post_read(bodies[1]);
+  // Requests are handled in order, so the second read has joined the first when this one arrives.
+  client.post_request({"marker", "{}"}, [](const HttpResult&) {});
+  server.receive_request("/marker");
+  SilentServer::send_response(connection, "old");
+  EXPECT_EQ(bodies[0].get_future().get(), "old");
+  SilentServer::send_response(server.receive_request("/read"), "new");
+  EXPECT_EQ(bodies[1].get_future().get(), "new");
+}
+
+}  // namespace
+}  // namespace crpc::test
