@@ -58,7 +58,7 @@ class Cluster:
         configuration: Configuration,
         shard_count: int,
         etcd_cpus: Sequence[int],
-        cpus_by_zone: Sequence[Sequence[int]],
+        replica_cpus: Sequence[int],
     ) -> None:
         self.shard_count = shard_count
         # By shard index and zone.
@@ -67,7 +67,7 @@ class Cluster:
         self._environment = environment
         self._configuration = configuration
         self._etcd_cpus = etcd_cpus
-        self._cpus_by_zone = cpus_by_zone
+        self._replica_cpus = replica_cpus
         self._resources = ExitStack()
         self._disk_directory = Path(self._resources.enter_context(tempfile.TemporaryDirectory()))
         etcd_directory = self._resources.enter_context(tempfile.TemporaryDirectory(dir=MEMORY_DIRECTORY))
@@ -117,7 +117,7 @@ class Cluster:
             "data_directory": has_disks and str(self.get_data_directory(shard_index, zone)),
         }
         words = ["crpc-ledger", "serve", *self._environment.extra_serve_arguments]
-        replica = self._start_program(words, flags, self._cpus_by_zone[zone])
+        replica = self._start_program(words, flags, self._replica_cpus)
         self.replicas[shard_index, zone] = self._resources.enter_context(replica)
 
     def start_load(self, flags: Flags, cpus: Sequence[int]) -> Process:
@@ -137,8 +137,8 @@ class Cluster:
         return self._start_program(words, flags, cpus)
 
     def transfer_primary(self, shard_index: int, zone: int) -> None:
-        flags = {**self._key_flags, "shard": shard_index, "to": get_replica_address(shard_index, zone)}
-        self._run_tool(["shard", "transfer"], flags)
+        address = get_replica_address(shard_index, zone)
+        self._run_tool(["shard", "transfer"], {**self._key_flags, "shard": shard_index, "to": address})
 
     def read_statuses(self) -> list[ShardStatus]:
         statuses: list[ShardStatus] = self._run_tool(["cluster", "status"], self._key_flags)["shards"]

@@ -48,9 +48,10 @@ def run_trial(environment: Environment, configuration: Configuration) -> Metrics
     cpus, network = environment.cpus, environment.network
     if len(cpus) < MIN_CPU_COUNT:
         raise BenchmarkError(f"--cpus has {len(cpus)} CPUs; this case needs at least {MIN_CPU_COUNT}")
-    server_cpus, client_cpus = cpus[: len(cpus) // 2], cpus[len(cpus) // 2 :]
+    server_cpu_count = len(cpus) // 2
+    server_cpus, client_cpus = cpus[:server_cpu_count], cpus[server_cpu_count:]
     seconds = environment.get_seconds(configuration)
-    with Cluster(environment, configuration, 1, server_cpus, [server_cpus] * ZONE_COUNT) as cluster:
+    with Cluster(environment, configuration, 1, server_cpus, server_cpus) as cluster:
         cluster.start_service()
         initial_counters = network.read_counters()
         initial_bytes = cluster.replicas[0, 1].read_memory_bytes("VmRSS")

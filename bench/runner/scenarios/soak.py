@@ -14,7 +14,7 @@ from itertools import count, cycle
 from pathlib import Path
 
 from ..benchmark import Benchmark
-from ..cluster import ZONE_COUNT, Cluster, find_primary_zone, read_statistics
+from ..cluster import Cluster, find_primary_zone, read_statistics
 from ..configuration import Configuration, Flags
 from ..metrics import LoadResult
 from ..processes import START_TIMEOUT_SECONDS, Process
@@ -122,7 +122,7 @@ class SoakTrial:
     def __init__(self, environment: Environment, configuration: Configuration) -> None:
         self._cpus = environment.cpus
         self._seconds = environment.get_seconds(configuration)
-        self._cluster = Cluster(environment, configuration, SHARD_COUNT, self._cpus, [self._cpus] * ZONE_COUNT)
+        self._cluster = Cluster(environment, configuration, SHARD_COUNT, self._cpus, self._cpus)
         self._client_ids = count(1)
         self._results: list[LoadResult] = []
         # By process and resource.
@@ -160,9 +160,9 @@ class SoakTrial:
             if fraction >= next_sample_fraction:
                 self._take_samples(fraction, load)
                 next_sample_fraction = fraction + 1 / SAMPLE_COUNT
-            flags = {**SHORT_CLIENT_FLAGS, "client_id": next(self._client_ids)}
+            flags: Flags = {**SHORT_CLIENT_FLAGS, "client_id": next(self._client_ids)}
             # The second client only connects, and is killed, so that its connections have to expire.
-            abandoned_flags = {"endpoints": 10, "start_at_unix_ns": time.time_ns() + 600 * 10**9}
+            abandoned_flags: Flags = {"endpoints": 10, "start_at_unix_ns": time.time_ns() + 600 * 10**9}
             with (
                 self._cluster.start_load(flags, self._cpus) as client,
                 self._cluster.start_load(abandoned_flags, self._cpus),
@@ -183,7 +183,7 @@ class SoakTrial:
         load.wait_for_success(EXIT_TIMEOUT_SECONDS)
         result = json.loads(load.read_last_line("{"))
         if result["error_examples"]:
-            logging.debug("errors: %s %s %s", result["errors"], result["bulk_errors"], result["error_examples"])
+            logging.debug("errors %s", [result[name] for name in ("errors", "bulk_errors", "error_examples")])
         self._results.append(result)
 
     def _take_samples(self, fraction: float, load: Process) -> None:

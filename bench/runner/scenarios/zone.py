@@ -66,7 +66,7 @@ def watch_outputs(texts: Mapping[Process, str], end_time: float) -> dict[Process
     times: dict[Process, float] = {}
     while time.monotonic() < end_time:
         for process, text in texts.items():
-            if process not in times and text in process.read_output()[offsets[process] :]:
+            if process not in times and process.read_output().find(text, offsets[process]) >= 0:
                 times[process] = time.monotonic()
         time.sleep(0.002)
     return times
@@ -102,13 +102,8 @@ class ZoneTrial:
             raise BenchmarkError(f"--cpus has {len(cpus)} CPUs; this case needs at least {MIN_CPU_COUNT}")
         etcd_cpu_count = len(cpus) // 4
         self._client_cpus = cpus[-1:]
-        self._cluster = Cluster(
-            environment,
-            configuration,
-            shard_count,
-            cpus[:etcd_cpu_count],
-            [cpus[etcd_cpu_count:-1]] * ZONE_COUNT,
-        )
+        etcd_cpus, replica_cpus = cpus[:etcd_cpu_count], cpus[etcd_cpu_count:-1]
+        self._cluster = Cluster(environment, configuration, shard_count, etcd_cpus, replica_cpus)
         self._dead_zone = 0
         # The shards whose primary is in the dead zone.
         self._failed_shards: list[int] = []
@@ -123,7 +118,7 @@ class ZoneTrial:
             initial_counters = network.read_counters()
             fault_time = time.monotonic() + CONNECT_SECONDS + FAULT_START_SECONDS
             with self._start_load(history.name) as load:
-                groups = {"replica_cores": list(cluster.replicas.values()), "etcd_cores": cluster.etcd_members}
+                groups = {"replica_cores": [*cluster.replicas.values()], "etcd_cores": cluster.etcd_members}
                 metrics = measure_cores(groups, CONNECT_SECONDS)
                 initial_statuses = cluster.read_statuses()
                 zone_offset = 0 if self._configuration.kills_etcd_leader else 1

@@ -74,6 +74,8 @@ void RecordClient::poll() {
   Duration interval = std::min(kMaxPollInterval, 20 * process_.options.election_timeout);
   if (!request_error_.empty()) interval = std::min(interval, 5 * process_.options.election_timeout);
   if (process_.get_epoch() == 0) interval = std::min(interval, 2 * process_.options.election_timeout);
+  // All replicas of a larger service together read as often as those of 100 shards.
+  if (record_) interval = interval * std::max<std::uint32_t>(record_->shard_count, 100) / 100;
   if (!is_current)
     interval =
         urgent_read_count_ == 0 ? Duration(0) : get_retry_interval(process_.options, urgent_read_count_);

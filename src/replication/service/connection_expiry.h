@@ -1,31 +1,49 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
+#include "crpc/replication/configuration_store.h"
 #include "replication/service/replicated_state.h"
 
 namespace crpc::replication::detail {
 
 /// Decides on a primary when the connections that no client can use any more leave the log. Only time in
-/// which this replica serves counts, so an outage, a pause or a jump of the clock expires nothing.
+/// which the shard serves counts, so an outage, a pause or a jump of the clock expires nothing. Backups count
+/// that time too, or frequent takeovers would postpone every expiry for ever.
 class ConnectionExpiry {
  public:
   /// A gap between two turns counts as `max_step` at most.
   ConnectionExpiry(Duration timeout, Duration max_step) : timeout_(timeout), max_step_(max_step) {}
 
+  /// Call it on each turn in which `state` is readable, and before an entry of a new `epoch` is applied.
+  void advance_time(const ReplicatedState& state, Epoch epoch, bool is_shard_serving, TimePoint now) {
+    const Duration step = std::min(now - std::exchange(last_time_, now), max_step_);
+    if (is_shard_serving) served_time_ += step;
+    if (std::exchange(epoch_, epoch).value_or(epoch) != epoch) end_period(state);
+  }
+  /// Call it before a snapshot is read. After a recovery, that may have given the handles to other
+  /// connections.
+  void forget_periods() {
+    period_ends_.clear();
+    epoch_.reset();
+  }
+
   /// No connection of an earlier serving period is usable in a new one.
-  void begin_period(const ReplicatedState& state, TimePoint now) {
+  void begin_period(const ReplicatedState& state) {
+    end_period(state);
     handles_.clear();
-    served_time_ = {};
-    last_time_ = now;
-    for (const ConnectionHandle handle : state.list_connections()) add_handle(handle);
+    auto period_end = period_ends_.begin();
+    for (const ConnectionHandle handle : state.list_connections()) {
+      while (period_end->handle < handle) ++period_end;
+      handles_.push_back({handle, period_end->start_time});
+    }
   }
   void add_handle(ConnectionHandle handle) { handles_.push_back({handle, served_time_}); }
 
   /// Call it on each turn of the period. Returns kExpire records.
-  ByteBuffer take_due_records(const ReplicatedState& state, TimePoint now) {
+  ByteBuffer take_due_records(const ReplicatedState& state) {
     constexpr std::size_t kMaxRecordBytes = std::size_t{16} << 10;
-    served_time_ += std::min(now - std::exchange(last_time_, now), max_step_);
     ByteBuffer records;
     for (; !handles_.empty() && served_time_ - handles_.front().start_time >= timeout_ &&
            records.size() < kMaxRecordBytes;
@@ -43,10 +61,21 @@ class ConnectionExpiry {
     Duration start_time;
   };
 
+  void end_period(const ReplicatedState& state) {
+    while (period_ends_.size() > 1 && served_time_ - period_ends_[1].start_time >= timeout_)
+      period_ends_.pop_front();
+    if (period_ends_.empty() || period_ends_.back().handle < state.get_last_handle())
+      period_ends_.push_back({state.get_last_handle(), served_time_});
+  }
+
   const Duration timeout_;
   const Duration max_step_;
   Duration served_time_{};
   TimePoint last_time_;
+  std::optional<Epoch> epoch_;
+  /// In ascending order. Each also stands for the lower handles.
+  std::deque<DetachedHandle> period_ends_;
+  /// Of the present serving period.
   std::deque<DetachedHandle> handles_;
 };
 

@@ -168,9 +168,11 @@ TimePoint LogThread::advance_log(TimePoint now) {
   probe_.poll(now);
   consensus_->poll(now);
   if (consensus_->get_role() == ConsensusRole::kFailed) throw Error(consensus_->get_status().refusal_reason);
-  update_serving_period(now);
+  update_serving_period();
   TimePoint next_time = TimePoint::max();
   if (!snapshots_.is_state_lent) {
+    expiry_.advance_time(state_, consensus_->get_epoch(), pipeline_.is_serving() || consensus_->is_ready(),
+                         now);
     const std::uint64_t previous_count = statistics_.commands_applied + statistics_.queries_run;
     serving_.begin_work(now);
     if (pipeline_.apply_entries(now)) next_time = TimePoint{};
@@ -178,10 +180,10 @@ TimePoint LogThread::advance_log(TimePoint now) {
     // A wake-up of this thread would delay every call of the next entry.
     crpc::detail::EventLoop::get_loop(endpoint_).record_task_calls(statistics_.commands_applied +
                                                                    statistics_.queries_run - previous_count);
-    update_serving_period(now);
+    update_serving_period();
   }
   if (!snapshots_.is_state_lent && pipeline_.is_serving()) {
-    if (ByteBuffer records = expiry_.take_due_records(state_, now); !records.empty())
+    if (ByteBuffer records = expiry_.take_due_records(state_); !records.empty())
       pipeline_.submit_records(std::move(records), {});
     pipeline_.gather_batches(now, host_.get_wall_time());
     pipeline_.publish_backlog();
@@ -191,13 +193,13 @@ TimePoint LogThread::advance_log(TimePoint now) {
   // This poll sends what the steps above have made due. It may also change the role or return the state.
   const bool was_state_lent = snapshots_.is_state_lent;
   next_time = std::min(next_time, consensus_->poll(now));
-  update_serving_period(now);
+  update_serving_period();
   return was_state_lent && !snapshots_.is_state_lent ? TimePoint{} : next_time;
 }
 
-void LogThread::update_serving_period(TimePoint now) {
+void LogThread::update_serving_period() {
   pipeline_.end_outdated_period();
-  if (!snapshots_.is_state_lent && pipeline_.begin_period()) expiry_.begin_period(state_, now);
+  if (!snapshots_.is_state_lent && pipeline_.begin_period()) expiry_.begin_period(state_);
 }
 
 void LogThread::publish_status(TimePoint now) {
@@ -383,6 +385,7 @@ std::unique_ptr<SnapshotSource> LogThread::create_snapshot_source() {
 
 std::unique_ptr<SnapshotSink> LogThread::create_snapshot_sink() {
   checksums_.clear();
+  expiry_.forget_periods();
   return start_snapshot_sink(snapshots_);
 }
 

@@ -89,7 +89,7 @@ class LogThread final : private ConsensusHost {
   void run_turn();
   /// Returns the time of the next turn. Throws what stops the replica.
   TimePoint advance_log(TimePoint now);
-  void update_serving_period(TimePoint now);
+  void update_serving_period();
   void run_work(const std::function<void()>& work);
   void publish_status(TimePoint now);
   void fail_replica(const std::string& reason);

@@ -39,6 +39,8 @@ class ReplicatedState {
   std::uint64_t get_checksum() const { return checksum_.value; }
   std::size_t get_record_bytes() const { return record_bytes_; }
   std::size_t count_connections() const { return connections_.size(); }
+  /// No connection has a higher one.
+  ConnectionHandle get_last_handle() const { return last_handle_; }
   bool has_connection(ConnectionHandle handle) const { return connections_.contains(handle); }
   /// In ascending order.
   std::vector<ConnectionHandle> list_connections() const;

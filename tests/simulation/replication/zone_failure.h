@@ -18,7 +18,7 @@ struct ZoneOptions {
   /// Between any two machines, one way.
   Duration latency = std::chrono::microseconds(500);
   /// From the fault until the store answers again, as while etcd elects a leader.
-  Duration store_outage = std::chrono::milliseconds(150);
+  Duration store_outage = std::chrono::milliseconds(160);
   Duration zone_outage = std::chrono::seconds(1);
 };
 

@@ -13,7 +13,7 @@ TEST(ZoneFailure, ShardsRecoverWithin300MillisecondsWhileTheStoreElectsALeader) 
       {.shard_count = 24, .client_count = 3, .calls_per_second_per_shard = 200, .zone_outage = 400ms});
   EXPECT_THAT(report.violations, ::testing::IsEmpty());
   ASSERT_EQ(report.takeovers.size(), 8U);
-  for (const TakeoverTimes& takeover : report.takeovers) EXPECT_GE(takeover.swap / 1ms, 150);
+  for (const TakeoverTimes& takeover : report.takeovers) EXPECT_GE(takeover.swap / 1ms, 160);
   EXPECT_LE(report.longest_gap / 1ms, 300);
   EXPECT_LE(report.longest_other_gap / 1ms, 50);
   EXPECT_EQ(report.needless_takeover_count, 0U);

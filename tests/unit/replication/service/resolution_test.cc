@@ -292,6 +292,33 @@ TEST_F(ResolutionTest, AnOutageOrAClockJumpExpiresNothing) {
   EXPECT_THAT(resolve_calls(proof, {kAppendMethod}), ElementsAre("1"));
 }
 
+TEST_F(ResolutionTest, FrequentTakeoversNeitherPostponeNorHastenAnExpiry) {
+  options.replica.resolution_timeout = 2s;
+  start_shard();
+  for (const std::size_t primary_index : {1, 2, 0, 1, 2, 0}) {
+    open_connection(wait_for_primary());
+    transfer_primary(primary_index);
+    simulation.run_for(550ms);
+  }
+  // The takeovers after the first three connections were over 2 s ago.
+  EXPECT_EQ(get_replica(1).get_statistics().connections, 3);
+}
+
+TEST_F(ResolutionTest, BackupCountsNoOutageTowardsAnExpiry) {
+  options.replica.resolution_timeout = 2s;
+  start_shard();
+  open_connection(0);
+  transfer_primary(1);
+  for (std::size_t index = 0; index < kReplicaCount; ++index)
+    simulation.partition_nodes(get_node(index), get_node((index + 1) % kReplicaCount));
+  simulation.run_for(5s);
+  simulation.heal_partitions();
+  wait_until_healthy();
+  transfer_primary(wait_for_primary() == 2 ? 0 : 2);
+  simulation.run_for(500ms);
+  EXPECT_EQ(get_replica(1).get_statistics().connections, 1);
+}
+
 TEST_F(ResolutionTest, OnlyEndedConnectionsExpire) {
   options.replica.resolution_timeout = 200ms;
   start_shard();
