@@ -5,7 +5,7 @@ import unittest
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-PAGE_DIRECTORIES = ("bench", "docs", "examples", "journal", "tests", "tools")
+PAGE_DIRECTORIES = ("apps", "bench", "docs", "examples", "journal", "src", "tests", "tools")
 # The sections of docs/configuration.md that describe one struct each, and the header of that struct.
 OPTION_HEADERS = {
     "Limits": "options.h",
@@ -49,14 +49,16 @@ def read_section(page: str, heading: str) -> str:
     return read_file(f"docs/{page}").split(f"\n## {heading}\n")[1].split("\n## ")[0]
 
 
-def list_row_names(section: str) -> set[str]:
+def list_row_names(section: str) -> list[str]:
     """Returns the identifiers in the first column of the tables of `section`."""
-    return set(re.findall(r"`(\w+)`", " ".join(re.findall(r"^\|([^|]*)", section, re.MULTILINE))))
+    names = re.findall(r"`(\w+)`", " ".join(re.findall(r"^\|([^|]*)", section, re.MULTILINE)))
+    return list(dict.fromkeys(names))
 
 
-def list_members(header: str, struct: str) -> set[str]:
+def list_members(header: str, struct: str) -> list[str]:
     body = read_file(f"include/crpc/{header}").split(f"struct {struct} {{")[1].split("\n};")[0]
-    return set(re.findall(r"^  \w[^=\n]* (\w+)(?: = |\{|;)", body, re.MULTILINE)) - {"const"}
+    names = re.findall(r"^  \w[^=\n]* (\w+)(?: = |\{|;)", body, re.MULTILINE)
+    return [name for name in names if name != "const"]
 
 
 def list_enumerator_names(source: str) -> set[str]:
@@ -84,18 +86,18 @@ class DocsTest(unittest.TestCase):
         self.assertIn(f"crpc@v{version} ", read_file("docs/go.md"))
         self.assertIn(f"find_package(crpc {version.rpartition('.')[0]} ", read_file("docs/installation.md"))
 
-    def test_configuration_lists_exactly_the_options(self) -> None:
+    def test_configuration_lists_exactly_the_options_in_declaration_order(self) -> None:
         for struct, header in OPTION_HEADERS.items():
             with self.subTest(struct):
                 section = read_section("configuration.md", struct)
                 self.assertEqual(list_row_names(section), list_members(header, struct))
         section = read_section("configuration.md", "EndpointOptions, ServerOptions and ClientOptions")
-        self.assertEqual(
-            list_row_names(section),
-            list_members("options.h", "EndpointOptions")
-            | list_members("server.h", "ServerOptions")
-            | list_members("client.h", "ClientOptions"),
-        )
+        row_names = list_row_names(section)
+        structs = {"EndpointOptions": "options.h", "ServerOptions": "server.h", "ClientOptions": "client.h"}
+        member_lists = [list_members(header, struct) for struct, header in structs.items()]
+        self.assertEqual(set(row_names), set().union(*member_lists))
+        for members in member_lists:
+            self.assertEqual([name for name in row_names if name in members], members)
 
     def test_metrics_lists_exactly_those_of_endpoints(self) -> None:
         expected_names = set(re.findall(r"^  X\((\w+),", read_file("include/crpc/statistics.h"), re.M))
@@ -116,11 +118,11 @@ class DocsTest(unittest.TestCase):
 
     def test_troubleshooting_lists_exactly_the_error_statuses(self) -> None:
         section = read_section("troubleshooting.md", "Error statuses")
-        self.assertEqual(list_row_names(section), list_enumerator_names("src/api/status.cc") - {"ok"})
+        self.assertEqual(set(list_row_names(section)), list_enumerator_names("src/api/status.cc") - {"ok"})
 
     def test_troubleshooting_lists_exactly_the_bottlenecks(self) -> None:
-        names = list_row_names(read_section("troubleshooting.md", "The connection dump")) - {"limited_by"}
-        self.assertEqual(names, list_enumerator_names("src/api/connection_info.cc"))
+        names = set(list_row_names(read_section("troubleshooting.md", "The connection dump")))
+        self.assertEqual(names - {"limited_by"}, list_enumerator_names("src/api/connection_info.cc"))
 
     def test_readme_lists_exactly_the_known_issue_tests(self) -> None:
         sources = "".join(read_file(path) for path in (ROOT / "tests").rglob("*.cc"))
