@@ -55,7 +55,7 @@ TEST_F(ClusterToolTest, InvalidArgumentsChangeNothing) {
 }
 
 TEST_F(ClusterToolTest, UnreachableStoreIsNotInvalidInput) {
-  store = "etcd:" + find_free_addresses(1, SOCK_STREAM)[0];
+  store = "etcd:" + make_listen_addresses(1)[0];
   const CommandResult result = run_tool("cluster create", "--json" + format_shard(0));
   EXPECT_THAT(result, is_failure(1, "no etcd member answered"));
   EXPECT_EQ(result.parse_json()["status"], "store_error");

@@ -2,16 +2,14 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <netinet/in.h>
-#include <sys/socket.h>
 
+#include <algorithm>
 #include <csignal>
 #include <optional>
 
 #include "cluster/child_process.h"
 #include "crpc/replication/etcd_store.h"
 #include "unit/replication/storage/storage_fixture.h"
-#include "util/file_descriptor.h"
 
 namespace crpc::test {
 
@@ -19,28 +17,18 @@ inline void run_shell_command(const std::string& command) {
   if (std::system(command.c_str()) != 0) throw Error("this command failed: " + command);
 }
 
-/// Returns a loopback IP address that no other process uses, so that a free port of it stays free.
-inline std::string get_private_host() {
-  const pid_t pid = getpid();
-  return fmt::format("127.{}.{}.{}", 64 + (pid >> 16), (pid >> 8) & 255, pid & 255);
+/// Returns `count` new "IP:PORT" of a loopback IP address that no other process uses. The ports lie below the
+/// ephemeral range, in which any client's socket could take one while its server is down.
+inline std::vector<std::string> make_listen_addresses(std::size_t count) {
+  std::vector<std::string> addresses(count);
+  std::ranges::generate(addresses, ledger::make_listen_address);
+  return addresses;
 }
 
-/// Returns `count` different "IP:PORT" on that host. `type` is SOCK_STREAM or SOCK_DGRAM.
-inline std::vector<std::string> find_free_addresses(std::size_t count, int type) {
-  std::vector<detail::FileDescriptor> sockets;
-  std::vector<std::string> addresses;
-  while (addresses.size() < count) {
-    const int descriptor = sockets.emplace_back(socket(AF_INET, type | SOCK_CLOEXEC, 0)).get();
-    sockaddr_in address{.sin_family = AF_INET};
-    std::memcpy(&address.sin_addr, Address::resolve(get_private_host() + ":0").ip.data() + 12, 4);
-    socklen_t size = sizeof(address);
-    if (bind(descriptor, reinterpret_cast<sockaddr*>(&address), size) != 0 ||
-        getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) != 0) {
-      throw Error("cannot bind a socket on " + get_private_host());
-    }
-    addresses.push_back(fmt::format("{}:{}", get_private_host(), ntohs(address.sin_port)));
-  }
-  return addresses;
+/// Returns the IP address of make_listen_addresses.
+inline std::string get_private_host() {
+  const std::string address = ledger::make_listen_address();
+  return address.substr(0, address.find(':'));
 }
 
 /// Three etcd processes that end with this object. The constructor waits until they answer.
@@ -151,7 +139,7 @@ class EtcdCluster {
 
   TemporaryDirectory directory_;
   /// Those for clients, and then those for peers.
-  std::vector<std::string> addresses_ = find_free_addresses(2 * kMemberCount, SOCK_STREAM);
+  std::vector<std::string> addresses_ = make_listen_addresses(2 * kMemberCount);
   replication::EtcdOptions options_;
   std::array<std::optional<ledger::ChildProcess>, kMemberCount> members_;
 };

@@ -95,7 +95,7 @@ TEST(EtcdStore, TlsAuthenticatesBothSides) {
 }
 
 TEST(EtcdStore, InvalidOptionsAreRefused) {
-  const std::string member = find_free_addresses(1, SOCK_STREAM)[0];
+  const std::string member = make_listen_addresses(1)[0];
   for (const std::string& members :
        {std::string(), get_private_host(), member + ",", member + "/v3", member + "x"}) {
     EXPECT_THAT([&] { replication::open_store("etcd:" + members, {}); }, throws_error("expected HOST:PORT"))

@@ -2,10 +2,13 @@
 
 #include "replication/etcd/hedged_http_client.h"
 
+#include <netinet/in.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include "process/operations/etcd_cluster.h"
 #include "unit/replication/storage/store_contract.h"
+#include "util/file_descriptor.h"
 
 namespace crpc::test {
 namespace {

@@ -45,7 +45,7 @@ class ClusterToolTest : public ::testing::Test {
   TemporaryDirectory directory;
   std::string key_path = directory.get_path("cluster.key");
   std::string store = "file:" + directory.get_path("store");
-  std::vector<std::string> addresses = find_free_addresses(6, SOCK_DGRAM);
+  std::vector<std::string> addresses = make_listen_addresses(6);
 };
 
 }  // namespace crpc::test

@@ -1,11 +1,9 @@
 """Sharded sessions, against the replicas of ../test_replica.cc."""
 
 import asyncio
-import contextlib
 import os
 import secrets
 import signal
-import socket
 import subprocess
 import threading
 import time
@@ -22,15 +20,10 @@ GET_ROLE = 2
 SHARD_COUNT = 2
 
 
-def reserve_addresses(count: int) -> list[str]:
-    """Returns free ports of a random loopback IP, which no concurrent test then takes."""
+def make_listen_addresses(count: int) -> list[str]:
+    """Returns ports of a random loopback IP. They are not ephemeral, so no client takes them."""
     ip = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}.{1 + secrets.randbelow(254)}"
-    with contextlib.ExitStack() as stack:
-        sockets = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
-        for udp_socket in sockets:
-            udp_socket.bind((ip, 0))
-        ports = [udp_socket.getsockname()[1] for udp_socket in sockets]
-    return [f"{ip}:{port}" for port in ports]
+    return [f"{ip}:{7400 + index}" for index in range(count)]
 
 
 class Cluster:
@@ -39,7 +32,7 @@ class Cluster:
         key_file.touch(mode=0o600)
         key_file.write_text(secrets.token_hex(32))
         self.client = crpc.Client(crpc.Credentials.load_file(key_file))
-        self.addresses = reserve_addresses(3 * SHARD_COUNT)
+        self.addresses = make_listen_addresses(3 * SHARD_COUNT)
         program = str(Path(os.environ["CRPC_TEST_SERVER"]).with_name("bindings_test_replica"))
         store = f"file:{directory / 'store'}"
         subprocess.run([program, "create", store, *self.addresses], check=True)
@@ -110,7 +103,7 @@ def test_wrong_service_is_reported(cluster: Cluster) -> None:
 
 def test_key_selects_the_same_shard_as_in_cpp() -> None:
     with crpc.Client(crpc.Credentials.make_insecure()) as client:
-        session = client.open_sharded_session(reserve_addresses(1), "counter", shard_count=400)
+        session = client.open_sharded_session(make_listen_addresses(1), "counter", shard_count=400)
         assert session.get_shard_for_key(12345) is session.get_shard(273)
         keys: list[str | bytes | bytearray] = ["alice", b"alice", bytearray(b"alice")]
         for key in keys:
@@ -125,7 +118,7 @@ def test_key_selects_the_same_shard_as_in_cpp() -> None:
 
 
 def test_opening_without_a_live_seed_times_out_or_is_interrupted() -> None:
-    seeds = reserve_addresses(2)
+    seeds = make_listen_addresses(2)
     with crpc.Client(crpc.Credentials.make_insecure()) as client:
         with pytest.raises(crpc.Error, match=f"no seed has stated the shards of service counter.*{seeds[1]}"):
             client.open_sharded_session(seeds, "counter", open_timeout=0.2)
