@@ -28,10 +28,12 @@ struct Arguments {
   ImportOptions import;
 };
 
-/// The interceptor: prints an audit record when a call with a traceparent is answered.
+/// The interceptor: prints an audit record when a call with a traceparent arrives, and when it is answered.
+/// A primary that crashes prints only the first, although its successor may commit the call.
 void audit_call(crpc::ServerCall& call) {
   const auto traceparent = call.get_metadata().find("traceparent");
   if (!traceparent || traceparent->find_first_not_of("0123456789abcdef-") != std::string_view::npos) return;
+  std::osyncstream(std::cout) << *traceparent << ' ' << call.get_identity() << " received" << std::endl;
   call.add_reply_observer([identity = call.get_identity(),
                            trace = std::string(*traceparent)](const crpc::CallResult& answer) {
     std::osyncstream(std::cout) << trace << ' ' << identity << ' ' << to_string(answer.status) << std::endl;

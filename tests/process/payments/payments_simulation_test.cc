@@ -41,7 +41,7 @@ bool check_crash_at_step(Deployment& deployment, std::uint32_t victim, std::size
   });
   const auto first_result = deployment.run_transfer(transfer);
   deployment.simulation.set_send_filter({});
-  if (!first_result.is_ok()) deployment.simulation.run_for(5s);
+  deployment.simulation.run_for(5s);
 
   const Balances transferred{-250, 250};
   const Balances balances = deployment.read_balances();
@@ -57,8 +57,10 @@ bool check_crash_at_step(Deployment& deployment, std::uint32_t victim, std::size
 TEST_P(PaymentsCrashTest, CrashAtEveryStepKeepsTheSumOfBalances) {
   for (const bool crashes_frontend : {false, true}) {
     for (std::uint32_t victim = 0; victim < 5; ++victim) {
-      // The five seeds divide the steps.
-      for (std::size_t step = GetParam() - 1; !HasFailure(); step += 5) {
+      // The five seeds divide the steps only for the crash of a whole shard.
+      const bool divides_steps = victim > 2;
+      for (std::size_t step = divides_steps ? GetParam() - 1 : 0; !HasFailure();
+           step += divides_steps ? 5 : 1) {
         SCOPED_TRACE(::testing::Message() << "victim " << victim << ", step " << step << ", crashes_frontend "
                                           << crashes_frontend);
         Deployment deployment(GetParam() * 1000 + step, 2);

@@ -202,6 +202,16 @@ class PaymentsTest(Deployment):
     def read_audit_log(self, addresses: list[str]) -> str:
         return "".join(self.read_file(f"{address}.audit") for address in addresses)
 
+    def check_audit_logs(self) -> None:
+        """Requires each successful transfer in the logs of both shards, and its result in a gateway's."""
+        gateway_records = set(self.read_audit_log(GATEWAYS).splitlines())
+        shard_records = [set(self.read_audit_log(addresses).splitlines()) for addresses in SHARDS]
+        for transfer_id, (source, destination, _) in self.transfers.items():
+            if self.results[transfer_id] == "ok":
+                self.assertIn(f"{format_traceparent(transfer_id)} frontend ok", gateway_records)
+                for records in (shard_records[source % 2], shard_records[destination % 2]):
+                    self.assertIn(f"{format_traceparent(transfer_id)} gateway received", records)
+
     def test_balances_match_the_results_across_restarts(self) -> None:
         for round_index in range(4):
             for _ in range(100):
@@ -214,6 +224,15 @@ class PaymentsTest(Deployment):
                 self.check_next_result()
         self.assertLessEqual({"ok", "INSUFFICIENT_FUNDS"}, set(list(self.results.values())[-50:]))
         self.check_shards()
+        self.check_audit_logs()
+
+        arguments = [self.find_primary(0), "--json", "--key-file", "analytics.key", "--timeout-ms", "60000"]
+        subprocess.run([sys.argv[2], "call", arguments[0], "payments.Shard/DebitAccount", *arguments[1:],
+                        "--service", "payments/0-of-2"], cwd=self.directory, capture_output=True)
+        metrics = json.loads(self.run_command(sys.argv[2], "stats", *arguments))["metrics"]
+        for suffix in ['DebitAccount",status="permission_denied"}', 'identity="gateway"}']:
+            count = sum(value for name, value in metrics.items() if name.endswith(suffix))
+            self.assertGreaterEqual(count, 1, suffix)
 
     def test_audit_log_follows_a_transfer_to_both_shards(self) -> None:
         self.confirm_transfer()
@@ -225,13 +244,15 @@ class PaymentsTest(Deployment):
             for address in SHARDS[1]:
                 self.servers[address].send_signal(signal.SIGSTOP)
             self.submit_transfer(0, 1, 100)
-            self.wait_until(lambda: format_traceparent(len(self.transfers)) in self.read_audit_log(SHARDS[0]))
+            debit_record = f"{format_traceparent(len(self.transfers))} gateway ok"
+            self.wait_until(lambda: debit_record in self.read_audit_log(SHARDS[0]))
             for address in victims:
                 self.restart_server(address)
             for address in SHARDS[1]:
                 self.servers[address].send_signal(signal.SIGCONT)
             self.assertEqual(self.check_next_result(), "ok")
         self.check_shards()
+        self.check_audit_logs()
 
     def test_replica_on_a_backup_of_the_primary_loses_no_transfer(self) -> None:
         self.confirm_transfer(250)
