@@ -22,7 +22,8 @@ def find_skip_reason() -> str | None:
 
 
 class HostNetwork:
-    def __init__(self) -> None:
+    def __init__(self, has_segmentation_offload: bool) -> None:
+        self._segmentation_state = "on" if has_segmentation_offload else "off"
         # Each process keeps one namespace alive, until its standard input is closed.
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         # By destination host and then by cause: the nftables match of the packets to drop.
@@ -67,8 +68,7 @@ class HostNetwork:
     def _configure_host(self, host: str) -> None:
         self._run_script(host, f"ip link set lo up; ip address add {self.get_ip(host)}/24 dev eth0; "
                                f"ip link set eth0 up; {FILTER_TABLE}; "
-                               # chaos-tap needs single datagrams.
-                               "ethtool -K eth0 tx-udp-segmentation off")
+                               f"ethtool -K eth0 tx-udp-segmentation {self._segmentation_state}")
 
     def _run_script(self, host: str, script: str) -> None:
         result = subprocess.run([*self.get_command_prefix(host), "sh", "-ec", script], env=ENVIRONMENT,

@@ -53,8 +53,8 @@ DISK_SHARD_FAULTS = (SHARD_FAULTS + combine("kill kill empty_disk old_disk", REP
                      + combine("pause kill", ETCD_MEMBERS))
 # A takeover has no status of its own: a caller sees only the consequences of the delay.
 SHARD_STATUSES = "timeout unavailable queue_full server_overloaded"
-SHARD_COUNTS = "takeovers outcomes_unknown resolved_executed updates_verified bulk_calls_ok " \
-    "audited_datagrams"
+UNAUDITED_SHARD_COUNTS = "takeovers outcomes_unknown resolved_executed updates_verified bulk_calls_ok"
+SHARD_COUNTS = f"{UNAUDITED_SHARD_COUNTS} audited_datagrams slot_limit_reached"
 
 SERVERS = api_cluster.SERVER_FLAGS
 FIRST_SERVERS = ["first0", "first1"]
@@ -75,6 +75,8 @@ SCENARIOS = {
                         "server_draining unavailable queue_full", "updates_verified",
                         NO_UNKNOWN, concurrency=1),
     "shards": Scenario(ShardCluster, SHARD_FAULTS, "", SHARD_STATUSES, SHARD_COUNTS, "resolved_unknown"),
+    "shards-offload": Scenario(ShardCluster, SHARD_FAULTS, "offload", SHARD_STATUSES, UNAUDITED_SHARD_COUNTS,
+                               "resolved_unknown"),
     "shards-on-disk": Scenario(ShardCluster, DISK_SHARD_FAULTS, "disks etcd", SHARD_STATUSES, SHARD_COUNTS,
                                "resolved_unknown", concurrency=4),
     "shard-restarts": Scenario(ShardCluster, 3 * combine("terminate", REPLICAS), "unordered long_timeouts",

@@ -23,6 +23,8 @@ PORT = 7400
 SHARDS = [[f"replica-{shard}{letter}" for letter in "abc"] for shard in range(2)]
 REPLICAS = [name for shard in SHARDS for name in shard]
 ETCD_MEMBERS = [f"etcd-{index}" for index in range(3)]
+# The defaults of crpc-ledger for these loads.
+SESSION_LIMITS = ["--slots=32", "--credits=1056"]
 CLIENT_FLAGS = {
     # Most calls outlast a takeover.
     "closed-loop": "--threads 2 --endpoints 4 --sessions 2 --depth 4 --timeout-ms 1000 --churn-rate 20 "
@@ -64,7 +66,8 @@ class ShardCluster(Cluster):
     disks: replicas have a data directory, and any number of them may be killed at once;
     etcd: the store is three etcd members, instead of a directory;
     unordered: SIGTERM does not wait until the shard is healthy;
-    long_timeouts: no call times out during a takeover.
+    long_timeouts: no call times out during a takeover;
+    offload: GSO batches cross the network whole, so chaos-tap, which needs single datagrams, does not run.
     """
 
     CHECK_COMMAND = "check-shards"
@@ -73,7 +76,7 @@ class ShardCluster(Cluster):
 
     def __init__(self, settings: Settings, record_directory: Path, options: frozenset[str]) -> None:
         super().__init__(settings, record_directory, options)
-        self._network = HostNetwork()
+        self._network = HostNetwork(has_segmentation_offload="offload" in options)
         self._tap: subprocess.Popen[str] | None = None
         self._replicas: dict[str, Replica] = {}
         self._clients: dict[str, LedgerClient] = {}
@@ -87,7 +90,8 @@ class ShardCluster(Cluster):
         self._key_path.write_text(secrets.token_hex(32))
         for name in REPLICAS:
             self._network.add_host(name)
-        self._start_tap()
+        if "offload" not in self._options:
+            self._start_tap()
         if "etcd" in self._options:
             self._start_etcd()
         shard_flags = [f"--shard={','.join(map(self._get_address, shard))}" for shard in SHARDS]
@@ -169,10 +173,7 @@ class ShardCluster(Cluster):
         for replica in self._replicas.values():
             if "Sanitizer" in (output := replica.read_output()):
                 raise ClusterError(f"{replica.name} has a sanitizer report:\n{output[-8000:]}")
-        assert self._tap
-        if not (wire_findings := self._tap.communicate()[0]):
-            raise ClusterError(f"chaos-tap exited with {self._tap.returncode}")
-        return {"wire_findings": json.loads(wire_findings),
+        return {"wire_findings": self._finish_tap(),
                 "clients": [name for client in self._clients.values() for name in client.incarnations],
                 "shards": [{"balance_digests": self._collect_digests(shard)} for shard in SHARDS]}
 
@@ -187,10 +188,17 @@ class ShardCluster(Cluster):
         key_log_path = os.environ["CRPC_KEY_LOG_FILE"] = str(self._record_directory / "traffic.keys")
         self._tap = subprocess.Popen(
             [*self._network.get_command_prefix(HUB), str(self._settings.binary_directory / "chaos-tap"),
-             "--interface=eth0", f"--port={PORT}", f"--key-log-file={key_log_path}"],
+             "--interface=eth0", f"--port={PORT}", f"--key-log-file={key_log_path}", *SESSION_LIMITS],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         if not (self._tap.stdout and self._tap.stdout.readline()):
             raise ClusterError(f"chaos-tap exited with {self._tap.wait()}")
+
+    def _finish_tap(self) -> Any:
+        if not self._tap:
+            return {"violations": {}, "examples": {}, "counts": {}, "maxima": {}}
+        if not (wire_findings := self._tap.communicate()[0]):
+            raise ClusterError(f"chaos-tap exited with {self._tap.returncode}")
+        return json.loads(wire_findings)
 
     def _collect_digests(self, shard: list[str]) -> list[int]:
         """Waits for the backups, which learn of the last commit after the clients have."""

@@ -80,6 +80,8 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--interface", interface, "Interface of the clients")->required();
   app.add_option("--port", port, "Port of every server")->required();
   app.add_option("--key-log-file", context.key_log_path, "The CRPC_KEY_LOG_FILE of the servers")->required();
+  app.add_option("--slots", context.max_slots, "The clients' slots per session");
+  app.add_option("--credits", context.max_credits, "The clients' credits per session");
   CLI11_PARSE(app, argc, argv);
 
   PacketRing ring(interface);
