@@ -30,3 +30,22 @@ callbacks are fast, so `EachOfManyQueuedCallsTimesOutAtItsDeadline` is now an ex
 
 **Still open.** The guess can be too low. With 10 us, the first burst of 20,000 calls is 140 ms late. Failing a few calls at half of their timeout would measure the cost in time, but
 would fail those calls in every long restart, also where all callbacks are fast.
+
+## A sample of one call
+
+That last option became affordable once the sample was small. The first early failure is now one call. If its callback is
+fast, no other fails. Otherwise the failures double until 256 have measured the cost. A stalled call that has spent half of
+its timeout counts with 30 us instead of 3, and the last 2,048 calls of such a backlog are no longer exempt.
+
+| First backlog, in virtual time | Before | After |
+|---|---|---|
+| 20,000 callbacks of 10 us | 140 ms late | under 5 ms; 20 ms while its last calls were exempt |
+| Callbacks of 3 to 20 us that need a third of a timeout of 0.2 to 5 s | not run | under 5 ms |
+| 150,000 callbacks that take no time | 256 calls lost | 1 |
+
+**Cost.** An outage of over half of the timeout can now fail that one call from 33,000 calls/s on, instead of from 330,000.
+The half spares takeovers and short restarts.
+
+**Both expected failures stay.** Callbacks of 50 us are still late, by about 100 ms for 5,000. And the lost call cannot be
+avoided: until one callback has run, a backlog with fast callbacks, of which none may fail early, looks exactly like one with
+slow callbacks, of which most must. Sampling every stalled backlog would remove the guess, and would lose a call at any rate.

@@ -79,3 +79,28 @@ connection would avoid that, and would lose the responses of a thread that retur
 
 **Hung handlers.** The client now ends only the hung call after `give_up_timeout`, and retires its connection. That deleted `SlotPreemption`, the second timeout and the hook in the submission path.
 The detector for a call that is lost every time stays: without it, an undeliverable response would hold a slot for ever.
+
+**Deleting that verdict was tried again.** Without `Liveness::detect_thread_failure`, four tests fail: a session whose slots
+are all on a blocked thread makes no call until the handler returns or `give_up_timeout` has passed, instead of after 1.5 s.
+Three of them are tests of version 0.1.0. It stays. Slots for each server do not help here, because that server is up.
+
+## False verdicts
+
+With 1,080 clients and a queue of 100 to 300 ms in the server, a client declared it down on 2 of 60 seeds. Traces of each
+such client's datagrams showed three causes.
+
+| Cause | Change |
+|---|---|
+| The route search starts after three lost probes. At a round trip of 100 ms, that was 6 ms before the verdict | The verdict waits until the search has lasted two probe timeouts |
+| A handshake lost its first three HELLOs, and the fourth waited for longer than `failure_timeout` | Without an ICMP error, a handshake waits 96 ms longer |
+| The server answered a query for its incarnation, which did not count as an answer. This showed on 1 of 250 seeds after the other two changes | It counts |
+
+With all three, no client declared the server down on the seeds 7002 to 7401, of which the last 150 had not been run before.
+
+**Cost.** A server that has never answered, and whose host sends no ICMP error, is down after about 370 ms instead of 290.
+A queue of over `failure_timeout` still looks like a dead server.
+
+## Idempotent calls
+
+Only a first attempt without `record_timing` left a down server, because only such a call knew its retrying session.
+Every attempt that can have a successor now names that session. The last one still waits, since its server may return.

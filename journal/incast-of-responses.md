@@ -69,3 +69,9 @@ virtual time gives 80,000 calls/s, as the real runs do. With CPUs of their own, 
 when the bottleneck moves from slow handlers to the link, because a round then includes their 35 ms. The test is `KnownIssue.IncastOfResponsesInBurstsKeepsItsGoodput`.
 
 **Real sockets,** three runs of 3 s on an idle machine, responses of `incast/deferred`: 78% goodput, 5.9% drops and 154 timeouts. Before these changes it had 79%, 5.3% and 530, and 5dc1139 has 77%, 27% and 2,880.
+
+## Open: the bottleneck moves to the link
+
+When deferred handlers that took 15 to 30 us each drop to 5 us, the 300 senders overflow the link, and 620 to 1,220 calls
+time out in the next 0.5 s (three seeds, virtual time). A control round still includes the handlers' former queue of 35 ms
+or more, so the senders react late. No fix was tried. The test is `IncastWhoseBottleneckMovesToTheLinkTimesNoCallOut`.

@@ -81,11 +81,12 @@ class AttemptRunner : public RedirectableSession, public RetryHandler {
     CallOptions options = call->options;
     options.on_resolution = make_resolution_callback(*call);
     SessionBackend* const backend = call->attempt_backend = current_backend_;
+    Submission submission = call->make_submission();
+    if (policy_.has_further_attempt(call->attempt_count)) submission.attempt_owner = this;
     CallId attempt_id = 0;
     call->attempt_reference = call;
     try {
-      attempt_id =
-          backend->submit_call(call->make_submission(), options, AttemptCallback{{}, call.get(), this});
+      attempt_id = backend->submit_call(submission, options, AttemptCallback{{}, call.get(), this});
     } catch (...) {
       call->attempt_reference.reset();
       throw;

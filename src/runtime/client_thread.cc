@@ -79,6 +79,7 @@ struct ClientThread::CallExtension {
   Buffer request;
   Callback<const CallResult&> on_resolution;
   std::size_t metadata_bytes;
+  RetryHandler* attempt_owner;
 };
 
 ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes,
@@ -195,7 +196,9 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   ByteView inline_request = submission.request;
   // Everything that can throw precedes the reservation, because an uncommitted record is never freed.
   const ByteView metadata = options.metadata.get_bytes();
-  CallExtension extension{.on_resolution = options.on_resolution, .metadata_bytes = metadata.size()};
+  CallExtension extension{.on_resolution = options.on_resolution,
+                          .metadata_bytes = metadata.size(),
+                          .attempt_owner = submission.attempt_owner};
   if (const std::size_t size = inline_request.size(); size > kMaxInlineRequestBytes) {
     if (size > limits_.max_message_bytes) {
       return refuse_call(submission.method, Status::kRequestTooLarge,
@@ -565,16 +568,19 @@ void ClientThread::forward_call(CallRecord& record) {
   options.record_timing = record.record_timing;
   options.wait_for_ready = record.wait_for_ready;
   Buffer storage;
+  RetryHandler* attempt_owner = nullptr;
   if (record.has_extension) {
     CallExtension extension = take_extension(record);
     storage = std::move(extension.request);
     options.on_resolution = std::move(extension.on_resolution);
+    attempt_owner = extension.attempt_owner;
     suffix += sizeof(CallExtension);
     options.metadata = MetadataView({suffix + record.inline_request_bytes, extension.metadata_bytes});
   }
   Submission submission{
       record.method, {suffix, record.inline_request_bytes}, nullptr, record.id, record.submit_time};
   submission.retry_handler = record.retry_handler;
+  submission.attempt_owner = attempt_owner;
   if (!storage.empty()) {
     submission.request = storage.get_view();
     submission.storage = &storage;

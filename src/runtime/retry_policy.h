@@ -33,6 +33,9 @@ class RetryPolicy {
     return std::ranges::count(idempotent_methods_, method) != 0 ||
            (options_.is_idempotent != nullptr && options_.is_idempotent(method));
   }
+  bool has_further_attempt(std::uint32_t attempt_count) const {
+    return attempt_count < options_.max_attempts;
+  }
 
   /// The budget is thread-safe, unlike the members below.
   RetryBudget& get_budget() const { return *budget_; }

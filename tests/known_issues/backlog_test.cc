@@ -9,10 +9,10 @@ namespace {
 
 using KnownIssueBacklogTest = BacklogExpiryTest;
 
-TEST_F(KnownIssueBacklogTest, FirstBurstWithSlowCallbacksFinishesByItsDeadline) {
+TEST_F(KnownIssueBacklogTest, FirstBurstWithVerySlowCallbacksFinishesByItsDeadline) {
   simulation.run_for(2s);
-  refusal_cost = timeout_cost = 10us;
-  submit_to_dead_server(20'000, 1s);
+  refusal_cost = timeout_cost = 50us;
+  submit_to_dead_server(5000, 1s);
   wait_for_dead_calls();
   EXPECT_LT(max_lateness, 150ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lateness, 5ms), "max_lateness");

@@ -5,7 +5,6 @@
 
 #include "simulation/control/goal_expectations.h"
 #include "simulation/control/response_incast.h"
-#include "simulation/control/saturated_server.h"
 
 namespace crpc::testing {
 namespace {
@@ -65,13 +64,25 @@ TEST(KnownIssue, IncastOfResponsesInBurstsKeepsItsGoodput) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 95'000) << "outcomes are not paced", "outcomes are not paced");
 }
 
-// About one seed in a hundred fails. After a change to the timing of datagrams, start at the next such seed.
-TEST(KnownIssueSaturatedServer, HealthyServerIsDeclaredDownOnNoFurtherSeed) {
-  if (kHasSanitizer) GTEST_SKIP() << "too slow, and HealthyServerIsNotDeclaredDown runs the same code";
-  int unavailable_count = 0;
-  for (std::uint64_t seed = 7002; seed < 7250 && unavailable_count == 0; ++seed)
-    unavailable_count = count_unavailable_calls(seed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unavailable_count, 0), "unavailable_count");
+// The deferred calls first finish 15 us apart, which is slower than the link, and then 5 us apart.
+TEST(KnownIssue, IncastWhoseBottleneckMovesToTheLinkTimesNoCallOut) {
+  Duration handler_time = 15us;
+  const auto register_method = [&handler_time](Endpoint& endpoint) {
+    endpoint.register_method(
+        kSizedMethod, [&endpoint, &handler_time, end_time = TimePoint{}](ServerCall call) mutable {
+          end_time = std::max(end_time, endpoint.get_time()) + handler_time;
+          respond_after(endpoint, end_time - endpoint.get_time() + 50us, std::move(call));
+        });
+  };
+  Star star(true, 1);
+  star.simulation.set_default_link({.faults = kStandardLoss});
+  star.server = &star.simulation.add_server(register_method, {.hardware = kResponseLink});
+  start_incast_senders(star);
+  ASSERT_GT(star.measure_goodput(700ms, 300ms), 60'000);
+  ASSERT_EQ(star.count_failures(), 0);
+  handler_time = 5us;
+  ASSERT_GT(star.measure_goodput(0s, 500ms), 45'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0), "count_failures");
 }
 
 }  // namespace

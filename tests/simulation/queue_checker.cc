@@ -27,7 +27,8 @@ QueueChecker::QueuedCalls QueueChecker::list_queued_calls() const {
       if (!session) continue;
       for (detail::CallList* queue : {&session->queue, &session->large_queue}) {
         for (const detail::Call& call : *queue) {
-          calls.push_back({peer_id, session->index, call.id, call.request_bytes, call.deadline});
+          calls.push_back(
+              {peer_id, session->index, call.id, call.request_bytes, call.deadline, call.is_returned});
           byte_count += call.request_bytes;
         }
       }
@@ -70,18 +71,19 @@ void QueueChecker::check_eviction(const QueuedCalls& evicted_calls,
                    "call {} evicted calls although the queue had capacity", call_.index);
   cluster_.require(peer_id != call_.session->peer_id && peer_id == evicted_calls.back().peer_id, "limit",
                    "call {} evicted calls of its own or of several servers", call_.index);
-  const TimePoint min_deadline = std::ranges::min(evicted_calls, {}, &QueuedCall::deadline).deadline;
+  const auto get_rank = [](const QueuedCall& call) { return std::pair(!call.is_returned, call.deadline); };
+  const auto min_rank = get_rank(std::ranges::min(evicted_calls, {}, get_rank));
   std::size_t call_count = 0;
   std::size_t byte_count = 0;
   for (const QueuedCall& call : remaining_calls) {
     if (call.peer_id != peer_id) continue;
     ++call_count;
     byte_count += call.request_bytes;
-    cluster_.require(call.deadline <= min_deadline || call.request_bytes == 0, "limit",
-                     "call {} did not evict the calls with the latest deadlines", call_.index);
+    cluster_.require(get_rank(call) <= min_rank || call.request_bytes == 0, "limit",
+                     "call {} did not evict by descending deadline, returned calls last", call_.index);
   }
   const auto exceeds_share = [&](const QueuedCall& call) {
-    return call.deadline == min_deadline &&
+    return get_rank(call) == min_rank &&
            (call_count * 9 / 8 >= limits_.max_queued_calls ||
             (byte_count > 0 && byte_count * 9 / 8 + call.request_bytes > limits_.max_queued_bytes));
   };

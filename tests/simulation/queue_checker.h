@@ -21,6 +21,7 @@ class QueueChecker {
     CallId id;
     std::size_t request_bytes;
     TimePoint deadline;
+    bool is_returned;
 
     // NOLINTNEXTLINE(modernize-use-nullptr): a false positive for the generated comparison with 0.
     auto operator<=>(const QueuedCall&) const = default;

@@ -36,6 +36,9 @@ struct Submission {
   /// Takes over the call unless it is executed. It excludes `record_timing`. A backend may return the id zero
   /// for such a call, and has then not taken its callback.
   RetryHandler* retry_handler = nullptr;
+  /// Set instead for an attempt that its retrying session already holds, and could follow with another. It
+  /// requires `on_resolution`.
+  RetryHandler* attempt_owner = nullptr;
 };
 
 /// Orders a redirect, by the start of the attempt that it answers, against other choices of a server.

@@ -52,6 +52,7 @@ struct CallExtras {
   /// For a timed call: the server has sent PENDING, and a TIMING frame.
   bool is_deferred = false;
   bool has_server_timing = false;
+  /// Submission::retry_handler, or else Submission::attempt_owner.
   RetryHandler* retry_handler = nullptr;
 };
 
@@ -171,11 +172,17 @@ struct Call : CallFlags {
   bool is_cancelled_in_handler() const { return is_completed && state == CallState::kPending; }
   bool is_transferring() const { return state == CallState::kPushing || state == CallState::kPulling; }
   bool awaits_resolution() const { return extras != nullptr && (has_retry_handler || extras->on_resolution); }
-  RetryHandler& get_retry_handler() const {
-    return has_shared_extras ? static_cast<RetryHandler&>(*extras) : *extras->retry_handler;
+  /// Requires `extras`.
+  RetryHandler* find_retry_handler() const {
+    return has_shared_extras ? static_cast<RetryHandler*>(extras) : extras->retry_handler;
+  }
+  /// True if a retrying session would repeat this incomplete call, although it may have run.
+  bool is_repeatable() const {
+    RetryHandler* const handler = extras != nullptr ? find_retry_handler() : nullptr;
+    return handler != nullptr && handler->can_repeat_call(*this);
   }
   RetryHandler& take_retry_handler() {
-    RetryHandler& handler = get_retry_handler();
+    RetryHandler& handler = *find_retry_handler();
     if (has_shared_extras) extras = nullptr;
     has_retry_handler = has_shared_extras = false;
     return handler;

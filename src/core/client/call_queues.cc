@@ -270,7 +270,7 @@ void CallQueues::fail_calls_to_down_server(Peer& peer, const CallError& error) {
   }
 }
 
-void CallQueues::fail_calls_over_share(const Peer& peer) {
+void CallQueues::fail_calls_over_share(const Peer& peer, bool includes_returned_calls) {
   const Limits& limits = context_.options.limits;
   // Each points behind the next call to check, so removing that call leaves it valid.
   auto ordered = ordered_deadlines_.rbegin();
@@ -281,7 +281,8 @@ void CallQueues::fail_calls_over_share(const Peer& peer) {
     DetachedCall& call = is_ordered ? *ordered : *other;
     const std::size_t count = peer.queued_count;
     const bool exceeds_count = count > 0 && count + count_reserve(count - 1) > limits.max_queued_calls;
-    if (call.session->peer != &peer || (!exceeds_count && call.get_queued_bytes() == 0)) {
+    if (call.session->peer != &peer || (call.is_returned && !includes_returned_calls) ||
+        (!exceeds_count && call.get_queued_bytes() == 0)) {
       is_ordered ? std::advance(ordered, 1) : std::advance(other, 1);
       continue;
     }
@@ -294,6 +295,7 @@ void CallQueues::fail_calls_over_share(const Peer& peer) {
                              "max_queued_calls is {value}, and max_queued_bytes is {limit}",
                              limits.max_queued_calls, limits.max_queued_bytes}});
   }
+  if (!includes_returned_calls) fail_calls_over_share(peer, true);
 }
 
 bool CallQueues::fail_excess_calls(std::size_t max_count, TimePoint now) {

@@ -25,9 +25,10 @@ class CallQueues {
   /// The result still refers to the caller's request. If it throws, `call` keeps its callback.
   [[gnu::always_inline]] Call make_call(const NewCall& call) {
     RetryHandler* const handler = call.submission.retry_handler;
-    CallExtras* const extras = call.options.on_resolution || call.options.record_timing
-                                   ? create_extras(call.options, handler)
-                                   : handler;
+    CallExtras* const extras =
+        call.options.on_resolution || call.options.record_timing
+            ? create_extras(call.options, handler != nullptr ? handler : call.submission.attempt_owner)
+            : handler;
     if (handler != nullptr) handler->add_call();
     ++call.session.reference_count;
     return {call, extras};
@@ -97,9 +98,7 @@ class CallQueues {
   bool is_over_expiry_limit(const ClientSession& session) const {
     return has_backlog() && expiry_limiter_.is_over_limit(session, context_.clock->get_recent_time());
   }
-  TimePoint get_excess_check_time() const {
-    return has_backlog() ? expiry_limiter_.get_check_time() : TimePoint::max();
-  }
+  TimePoint get_excess_check_time() const { return expiry_limiter_.get_check_time(has_backlog()); }
   /// Fails up to `max_count` calls of ExpiryLimiter::find_excess. Returns whether there is an excess.
   bool fail_excess_calls(std::size_t max_count, TimePoint now);
   CallError describe_excess_calls() const {
@@ -176,8 +175,9 @@ class CallQueues {
   std::size_t count_reserve(std::size_t held_amount) const {
     return is_shared_ ? held_amount / static_cast<std::size_t>(Quota::Share::kMost) : 0;
   }
-  /// Fails the queued calls of `peer`, latest deadline first, until it leaves that reserve.
-  void fail_calls_over_share(const Peer& peer);
+  /// Fails the queued calls of `peer`, latest deadline first, until it leaves that reserve. Calls that have
+  /// held a slot go last.
+  void fail_calls_over_share(const Peer& peer, bool includes_returned_calls = false);
   void deliver_failures(TimePoint now);
   bool has_failures() const { return !failures_.empty(); }
 

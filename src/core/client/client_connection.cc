@@ -17,6 +17,8 @@ constexpr int kFinalCloseCount = 2;
 constexpr std::uint32_t kCallsPerSessionTurn = 32;
 /// The HELLO of a parallel connection may wait behind the calls of the saturated thread.
 constexpr Duration kParallelHelloTimeout = std::chrono::milliseconds(100);
+/// A handshake has no round-trip time yet, and its HELLOs may wait behind those of other clients.
+constexpr Duration kUnknownAnswerDelay = 3 * ProbeBackoff::kMaxInterval;
 
 // A session's transfers continue on a server that has been replaced, so the lowest limits apply.
 void apply_server_limits(Peer& peer) {
@@ -98,13 +100,14 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   if (!handshake_.has_unanswered_hello()) {
     peer_.routes.refresh_name(now);
   } else {
+    const Duration failure_timeout = context_.options.tuning.failure_timeout;
+    const bool has_path_error = context_.path_errors.find_cause(get_route().address, now).has_value();
     if (!handshake_.has_recent_answer() && context_.source_ports.can_receive_answers(get_route()) &&
-        silence_duration >= context_.options.tuning.failure_timeout)
-      detect_down_server(now);
+        silence_duration >= failure_timeout)
+      detect_down_server(has_path_error ? Duration::zero() : failure_timeout + kUnknownAnswerDelay, now);
     // A closed port is normal during a restart, so it hastens the search only if there is another address.
     const bool is_definite =
-        handshake_.has_refusal() || (context_.path_errors.find_cause(get_route().address, now) &&
-                                     peer_.routes.get_name().get_addresses().size() > 1);
+        handshake_.has_refusal() || (has_path_error && peer_.routes.get_name().get_addresses().size() > 1);
     if (is_definite) handshake_.hasten_hellos();
     if (route_.report_failure(is_definite, now)) return set_state(State::kClosed);
   }
@@ -138,6 +141,8 @@ void ClientConnection::handle_welcome(const ReceivedWelcome& received) {
     ++context_.statistics.datagrams_malformed;
     return;
   }
+  if (const auto abandoned = std::exchange(peer_.abandoned_connection, nullptr))
+    abandoned->send_close(get_route(), received.welcome.incarnation, arrival_time);
   select_peer_statistics();  // The server may have stated its service name.
   link_.emplace(context_, queues_, peer_, liveness_, *channel, received.welcome,
                 handshake_.estimate_rtt(arrival_time));
@@ -171,7 +176,10 @@ void ClientConnection::handle_notice(const Notice& notice, Duration retry_delay,
           std::max(retry_delay, liveness_.record_handshake_delay(now - handshake_.get_first_hello_time()));
     const std::optional<CallError> error = handshake_.handle_notice(notice, retry_delay, now);
     peer_.key_id = handshake_.get_key_id();
-    if (!error) return;
+    // The next HELLO finds the entry free.
+    if (!error || (notice.reason == NoticeReason::kConnectionLimit && peer_.abandoned_connection &&
+                   peer_.abandoned_connection->send_close(get_route(), notice.incarnation, now)))
+      return;
     // Behind a load balancer or a name, another server may be ready for the calls.
     if (!is_parallel() && (notice.reason != NoticeReason::kDraining || !route_.report_failure(true, now)))
       queues_.fail_queued_calls(peer_, *error);
@@ -186,6 +194,8 @@ void ClientConnection::handle_notice(const Notice& notice, Duration retry_delay,
              notice.incarnation != link_->incarnation && liveness_.is_silent()) {
     // Anyone who has seen the nonce can make another server of the cluster sign such a notice.
     abort_connection(kServerRestarted, now);
+  } else if (notice.incarnation == link_->incarnation) {
+    liveness_.record_answer();
   }
 }
 
@@ -385,8 +395,14 @@ std::size_t ClientConnection::compute_pull_charge() const {
 // Silence, and the end of the connection.
 
 void ClientConnection::handle_probe_timeout(TimePoint now) {
-  if (state_ == State::kClosing && liveness_.is_close_timed_out()) return set_state(State::kClosed);
-  if (const std::optional<CallError> error = liveness_.find_failure()) return abort_connection(*error, now);
+  const bool is_close_timed_out = state_ == State::kClosing && liveness_.is_close_timed_out();
+  if (const std::optional<CallError> error = liveness_.find_failure(); error || is_close_timed_out) {
+    // The server may never have confirmed a connection without an ack.
+    if (!liveness_.has_reset() && (liveness_.has_ack() || !peer_.abandoned_connection))
+      peer_.abandoned_connection = std::make_unique<AbandonedConnection>(
+          context_, link_->channel, link_->exchange.make_header(0), link_->incarnation);
+    return is_close_timed_out ? set_state(State::kClosed) : abort_connection(*error, now);
+  }
   // The server may still run these calls, so only the end of the connection can free their slots.
   const ClientConnection* const successor = peer_.connection;
   if (const std::optional<CallError> error = liveness_.detect_thread_failure(
@@ -406,7 +422,9 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   }
   if (liveness_.is_silent()) {
     link_->exchange.get_delays().record_silence();
-    if (liveness_.is_server_down()) detect_down_server(now);
+    if (liveness_.is_server_down())
+      detect_down_server(
+          std::min(2 * link_->recovery.get_probe_timeout(), context_.options.tuning.failure_timeout), now);
     if (state_ != State::kClosing) handle_silence(now);
     if (liveness_.is_server_down() && !peer_.resolver) end_repeatable_calls(now);
   }
@@ -418,9 +436,11 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
 }
 
 // The calls of a peer with a resolver wait for the server that it finds.
-void ClientConnection::detect_down_server(TimePoint now) {
+void ClientConnection::detect_down_server(Duration min_search_duration, TimePoint now) {
   const Duration failure_timeout = context_.options.tuning.failure_timeout;
-  if (peer_.connection != this || peer_.resolver || !peer_.routes.is_search_unanswered()) return;
+  if (peer_.connection != this || peer_.resolver ||
+      !peer_.routes.is_search_unanswered(min_search_duration, now))
+    return;
   const auto cause = context_.path_errors.find_cause(get_route().address, now);
   if (!peer_.health.mark_down(describe_silence(cause, SilenceEffect::kServerDown))) return;
   for (ClientConnection* connection : peer_.connections) {
@@ -456,7 +476,7 @@ void ClientConnection::handle_silence(TimePoint now) {
 void ClientConnection::end_repeatable_calls(TimePoint now) {
   const auto select_call = [&](const Call& call) -> std::optional<CallError> {
     const ClientSession& session = *call.session;
-    if (!call.has_retry_handler || session.is_pinned || !call.get_retry_handler().can_repeat_call(call) ||
+    if (session.is_pinned || !call.is_repeatable() ||
         (route_.is_current() &&
          !(session.is_balanced && session.balancer && session.balancer->has_answering_member(now))))
       return std::nullopt;

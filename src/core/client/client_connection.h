@@ -193,9 +193,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// Moves a silent connection to another route to its server, or leaves new calls to another connection.
   void handle_silence(TimePoint now);
   /// The connection has been silent for failure_timeout. Marks the peer as down if no other route answers
-  /// either. Call it before the failure is reported to the route search, whose probes must have had time for
-  /// an answer.
-  void detect_down_server(TimePoint now);
+  /// within `min_search_duration` either. Call it before the failure is reported to the route search.
+  void detect_down_server(Duration min_search_duration, TimePoint now);
   /// Ends the attempts that their retrying sessions may repeat, if another server answers.
   void end_repeatable_calls(TimePoint now);
   void give_up_hung_calls(TimePoint now);

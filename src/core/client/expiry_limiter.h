@@ -23,10 +23,15 @@ class ExpiryLimiter {
 
   /// Completing `call_count` failed calls, with their callbacks, lasted from `start_time` to `now`.
   void record_failures(std::size_t call_count, TimePoint start_time, TimePoint now) {
-    // A callback may do less for queue_full than for the timeout that the other calls will get.
-    if (std::exchange(has_early_failures_, false) && now < cost_expiry_time_ &&
-        now - start_time < failure_cost_ * static_cast<std::int64_t>(call_count))
-      return;
+    if (std::exchange(has_early_failures_, false)) {
+      const Duration early_cost = (now - start_time) / static_cast<std::int64_t>(call_count);
+      // A callback may do less for queue_full than for the timeout that the other calls will get.
+      if (now < cost_expiry_time_ && early_cost < failure_cost_) return;
+      if (now >= cost_expiry_time_) {
+        const bool is_first = std::exchange(early_cost_expiry_time_, now + kCostLifetime) <= now;
+        failure_cost_ = last_cost_ = is_first ? early_cost : std::min(failure_cost_, early_cost);
+      }
+    }
     if (start_time >= sample_expiry_time_) {
       sample_duration_ = {};
       sample_call_count_ = 0;
@@ -39,8 +44,7 @@ class ExpiryLimiter {
     sample_expiry_time_ = {};
     // The lower of two samples excludes one that spans a preemption.
     failure_cost_ = std::min(cost, std::exchange(last_cost_, cost));
-    // An excess that rests on a guess is void.
-    if (std::exchange(cost_expiry_time_, now + kCostLifetime) <= now) excess_ = {};
+    cost_expiry_time_ = now + kCostLifetime;
   }
 
   /// `call` is about to enter the queue of its session.
@@ -62,14 +66,18 @@ class ExpiryLimiter {
   }
   void remove_deadline(DetachedCall& call) { erase_call(deadlines_, call); }
 
-  /// Returns when find_excess next has work.
-  TimePoint get_check_time() const { return check_time_; }
+  /// Returns when find_excess next has work. The rest of a backlog that is failing early is not exempt.
+  TimePoint get_check_time(bool has_backlog) const {
+    return has_backlog || check_time_ < early_failure_expiry_time_ ? check_time_ : TimePoint::max();
+  }
   /// Fails calls as late as possible: even if their server answered now, as many would complete too late.
   /// The result stays in effect until record_early_failures has counted it.
   Excess find_excess(TimePoint now) {
     if (now < check_time_ || excess_.call_count > 0) return excess_;
     check_time_ = TimePoint::max();
-    const Duration cost = std::max(get_cost(std::min(failure_cost_, kHighFailureCost), now), Duration(1));
+    const bool is_guess = now >= std::max(cost_expiry_time_, early_cost_expiry_time_);
+    const Duration cost = std::max(
+        get_cost(is_guess ? std::min(failure_cost_, kHighFailureCost) : failure_cost_, now), Duration(1));
     // When the calls so far would have failed: all from now on, and each from its deadline on.
     TimePoint early_end_time = now;
     TimePoint end_time = now;
@@ -78,32 +86,37 @@ class ExpiryLimiter {
     for (const Call& call : deadlines_) {
       if (call.deadline == TimePoint::max()) break;
       ++scanned_count;
-      if (!may_fail_early(call, now)) {
-        schedule_check(call, now);
-        continue;
-      }
-      early_end_time += cost * kCallsPerDeadline;
-      end_time = add_saturating(std::max(end_time, call.deadline), cost * kCallsPerDeadline);
+      if (is_guess || !may_fail_early(call, now)) schedule_check(call, now);
+      if (!may_fail_early(call, now)) continue;
+      const bool is_likely_to_expire = is_half_expired(call, now) && is_stalled(*call.session, now);
+      const Duration duration =
+          (is_guess && is_likely_to_expire ? get_cost(kMaxFailureCost, now) : cost) * kCallsPerDeadline;
+      early_end_time += duration;
+      end_time = add_saturating(std::max(end_time, call.deadline), duration);
       if (end_time - kMaxLateness <= call.deadline || call.deadline - early_end_time >= slack - kMaxLateness)
         continue;
       slack = call.deadline - early_end_time + kMaxLateness;
       excess_.max_deadline = call.deadline;
     }
     check_time_ = std::min(check_time_, now + slack);
+    if (slack >= cost * kCallsPerDeadline) return excess_;
     // The further calls pay for the next scan.
-    if (slack < cost * kCallsPerDeadline)
-      excess_.call_count = static_cast<std::size_t>(kCallsPerDeadline - slack / cost) + scanned_count;
+    excess_.call_count = static_cast<std::size_t>(kCallsPerDeadline - slack / cost) + scanned_count;
+    // Until the sample is complete, the excess may not exist, so the early failures start at one and double.
+    if (now >= cost_expiry_time_)
+      excess_.call_count = std::min<std::size_t>(excess_.call_count, is_guess ? 1 : sample_call_count_);
     return excess_;
   }
   /// Zero means that no call of the excess is left.
   void record_early_failures(std::size_t call_count, TimePoint now) {
     has_early_failures_ = call_count > 0;
+    if (has_early_failures_) early_failure_expiry_time_ = now + kCostLifetime;
     excess_.call_count = call_count > 0 ? excess_.call_count - call_count : 0;
     check_time_ = call_count > 0 ? now : now + kMaxLateness;
   }
   /// A queue that moves may still empty in time, so its calls keep half of their timeout.
   static bool may_fail_early(const Call& call, TimePoint now) {
-    return call.deadline - now < now - call.submit_time || is_stalled(*call.session, now);
+    return is_half_expired(call, now) || is_stalled(*call.session, now);
   }
 
   /// True if `session` must not queue another call at `now`.
@@ -114,8 +127,10 @@ class ExpiryLimiter {
  private:
   static constexpr std::int64_t kSampleCallCount = 256;
   static constexpr Duration kTypicalFailureCost = std::chrono::microseconds(1);
-  /// The first early failures measure the cost. If this guess is too low, they start too late.
+  /// The first early failure measures the cost. If these guesses are too low, it comes too late. The second
+  /// applies once a stalled call has spent half of its timeout.
   static constexpr Duration kHighFailureCost = std::chrono::microseconds(2);
+  static constexpr Duration kMaxFailureCost = std::chrono::microseconds(20);
   /// Of a cost and of an incomplete sample: the calls of a later stall may have other callbacks.
   static constexpr Duration kCostLifetime = std::chrono::seconds(1);
 
@@ -133,6 +148,9 @@ class ExpiryLimiter {
   static Duration get_tolerance(const Call& call) {
     return (std::max(call.deadline, call.submit_time) - call.submit_time) / 10;
   }
+  static bool is_half_expired(const Call& call, TimePoint now) {
+    return call.deadline - now < now - call.submit_time;
+  }
   /// The calls of a queue that moves do not expire there.
   static bool is_stalled(const ClientSession& session, TimePoint now) {
     return session.queued_count > 0 && now - session.progress_time > session.stall_tolerance;
@@ -141,7 +159,10 @@ class ExpiryLimiter {
   /// When the thread would be done if it failed each call to a stalled queue at its submission.
   TimePoint busy_time_;
   Duration failure_cost_ = kHighFailureCost;
+  /// Until the first, `failure_cost_` is that of a whole sample. Until the second, of the latest early
+  /// failures.
   TimePoint cost_expiry_time_;
+  TimePoint early_cost_expiry_time_;
   Duration last_cost_ = Duration::max();
   TimePoint sample_expiry_time_;
   Duration sample_duration_{};
@@ -151,6 +172,7 @@ class ExpiryLimiter {
   std::uint32_t deadline_count_ = 0;
   TimePoint check_time_ = TimePoint::max();
   Excess excess_;
+  TimePoint early_failure_expiry_time_;
   bool has_early_failures_ = false;
 };
 

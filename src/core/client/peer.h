@@ -9,6 +9,7 @@
 #include "core/client/call_resolver.h"
 #include "core/client/connection_count_controller.h"
 #include "core/client/response_estimates.h"
+#include "core/connection/abandoned_connection.h"
 #include "core/connection/server_health.h"
 #include "core/path/failure_detector.h"
 #include "core/path/name_state.h"
@@ -279,6 +280,8 @@ struct Peer {
   /// What the calls on other servers than that of `server_incarnation` hold, by incarnation and session
   /// index.
   std::map<std::uint64_t, std::map<std::uint32_t, SlotUsage>> former_usage;
+  /// Null again from the next WELCOME on.
+  std::unique_ptr<AbandonedConnection> abandoned_connection;
   /// Consecutive connections that the server dropped before their first ack. The next handshake takes it.
   std::uint32_t eviction_count = 0;
   /// The key that the next handshake tries first, or one that is not in the ring for the first of the ring.

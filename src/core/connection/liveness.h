@@ -39,17 +39,19 @@ class Liveness {
 
   // What the server has sent.
 
+  /// Any authentic packet shows that the server is up, even one that acks nothing.
+  void record_answer() { answered_silence_ = recovery_->get_silence_duration(); }
   /// Follows LossRecovery::handle_ack of each authentic data datagram.
   void record_datagram() {
     reset_error_ = nullptr;
-    answered_silence_ = recovery_->get_silence_duration();
+    record_answer();
     backoff_.set_silent(is_silent());
   }
   /// The server has answered a repeated HELLO. The first packets wait behind those of all its clients, which
   /// have taken the time since the first WELCOME.
   void record_repeated_welcome() {
     if (has_ack()) return;
-    answered_silence_ = recovery_->get_silence_duration();
+    record_answer();
     record_handshake_delay(answered_silence_);
   }
   /// Precedes record_datagram if its ack names a later packet. That spent `ack_delay` in the server.
@@ -68,6 +70,7 @@ class Liveness {
   // Verdicts.
 
   bool is_silent() const { return recovery_->is_silent(); }
+  bool has_reset() const { return reset_error_ != nullptr; }
   bool has_ack() const { return recovery_->get_acked_send_time() != TimePoint{}; }
   /// True while the server cannot have expired the connection.
   bool has_recent_ack(TimePoint now) const {

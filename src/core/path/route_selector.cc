@@ -51,8 +51,10 @@ bool RouteSelector::has_other_address() const {
                      [this](const Address& address) { return address != route_.address; });
 }
 
-bool RouteSelector::is_search_unanswered() const {
-  if (!failure_search_ || failure_search_->find_best_answer(0) != nullptr) return false;
+bool RouteSelector::is_search_unanswered(Duration min_duration, TimePoint now) const {
+  if (!failure_search_ || failure_search_->get_duration(now) < min_duration ||
+      failure_search_->find_best_answer(0) != nullptr)
+    return false;
   const std::size_t other_round_count =
       has_other_address() ? (name_.get_addresses().size() - 1) / RouteSearch::kMaxAddressesPerRound + 1 : 0;
   return failure_search_->get_round_count() > other_round_count;

@@ -33,9 +33,9 @@ class RouteSelector {
   /// Returns the incarnation that answered when the route was chosen, or zero if none did.
   std::uint64_t get_incarnation() const { return incarnation_; }
   bool is_searching() const { return failure_search_ != nullptr; }
-  /// True if the search has probed every address, and none has answered. Another address has had a whole
-  /// round interval for that, because its round-trip time is unknown.
-  bool is_search_unanswered() const;
+  /// True if the search has lasted for `min_duration` and probed every address, and none has answered.
+  /// Another address has had a whole round interval for that, because its round-trip time is unknown.
+  bool is_search_unanswered(Duration min_duration, TimePoint now) const;
   bool has_host_name() const;
   /// Returns null, or why the name has no address yet. The route then has port 0, to which nothing is sent,
   /// so the server is down as if it were silent.

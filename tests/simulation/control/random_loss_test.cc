@@ -213,6 +213,23 @@ TEST_F(SaturatedServerUnderLoss, HealthyServerIsNotDeclaredDown) {
   EXPECT_EQ(count_unavailable_calls(get_test_seed()), 0);
 }
 
+// The fourth HELLO waits behind three of each other client, for longer than failure_timeout.
+TEST_F(SaturatedServerUnderLoss, ClientWhoseFirstHellosAreLostGetsNoFalseVerdict) {
+  start_saturating_clients(*this);
+  std::map<std::string, int> drop_counts;
+  std::deque<CallStream*> streams;
+  for (Node* client : std::span(clients).first(10)) {
+    drop_counts[client->get_address().to_string()] = 3;
+    streams.push_back(&workload.add_stream(client->open_session(*server), {272, 272, {.timeout = 5s}}));
+    streams.back()->issue_call();
+  }
+  simulation.set_send_filter([drop_counts](const Datagram& datagram) mutable {
+    return --drop_counts[datagram.source.to_string()] >= 0 ? Verdict::kDrop : Verdict::kForward;
+  });
+  simulation.run_for(3s);
+  for (const CallStream* stream : streams) EXPECT_EQ(stream->ok_count, 1U);
+}
+
 using SaturatedServerSeeds = ::testing::TestWithParam<int>;
 
 TEST_P(SaturatedServerSeeds, HealthyServerIsDeclaredDownOnNoSeed) {
@@ -221,6 +238,7 @@ TEST_P(SaturatedServerSeeds, HealthyServerIsDeclaredDownOnNoSeed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SaturatedServerSeeds, ::testing::Range(5, 45));
+INSTANTIATE_TEST_SUITE_P(FurtherSeeds, SaturatedServerSeeds, ::testing::Values(7002, 7203));
 
 /// Returns the most request datagrams that one burst of 32 calls of 1,000 bytes has in flight at 1% loss.
 std::size_t measure_max_burst_datagrams(std::uint32_t credit_count) {

@@ -67,7 +67,7 @@ TEST_F(BacklogExpiryTest, FirstBurstWithFastCallbacksLosesOnlyASample) {
   timeout_cost = 0us;
   submit_to_dead_server(150'000, 1s);
   wait_for_dead_calls();
-  EXPECT_LE(refused_count, 256);
+  EXPECT_LE(refused_count, 1);
   EXPECT_GE(min_lateness, 0ms);
   EXPECT_LT(max_lateness, 1ms);
 }
@@ -79,6 +79,26 @@ TEST_F(BacklogExpiryTest, FirstBurstMeasuresItsCallbacksInTime) {
   submit_to_dead_server(40'000, 1s);
   wait_for_dead_calls();
   EXPECT_LT(max_lateness, 5ms);
+}
+
+TEST_F(BacklogExpiryTest, FirstBurstWithSlowCallbacksFinishesByItsDeadline) {
+  simulation.run_for(2s);
+  refusal_cost = timeout_cost = 10us;
+  submit_to_dead_server(20'000, 1s);
+  wait_for_dead_calls();
+  EXPECT_LT(max_lateness, 5ms);
+}
+
+TEST_F(BacklogExpiryTest, FirstBurstFinishesByItsDeadlineWithCallbacksOfUpTo20Microseconds) {
+  for (const Duration timeout : {200ms, 1000ms, 5000ms}) {
+    for (const Duration cost : {3us, 8us, 20us}) {
+      simulation.run_for(2s);
+      refusal_cost = timeout_cost = cost;
+      submit_to_dead_server(static_cast<int>(std::min<std::int64_t>(timeout / 3 / cost, 100'000)), timeout);
+      wait_for_dead_calls();
+      ASSERT_LT(max_lateness, 5ms) << timeout.count() << " ns, " << cost.count() << " ns";
+    }
+  }
 }
 
 TEST_F(BacklogExpiryTest, FirstPollAfterAPauseFinishesEveryOverdueCall) {

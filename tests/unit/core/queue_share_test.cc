@@ -111,6 +111,16 @@ TEST_F(QueueShareTest, ReturnedBytesCountAgainstOtherServers) {
   EXPECT_LE(get_client_statistics().queued_bytes, 2'000'000U);
 }
 
+TEST_F(QueueShareTest, ReclaimSparesReturnedCallsWithTheLatestDeadlines) {
+  start_nodes({}, {.limits = {.max_queued_calls = 18}});
+  lose_connection_with_full_queue(/*timeout_decrement=*/1s);
+  session = client->open_session(add_server());
+  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  for (std::size_t index = 1; index <= 16; ++index) {
+    for (const CallResult& result : calls[index].completions) EXPECT_EQ(result.status, Status::kSessionReset);
+  }
+}
+
 TEST_F(QueueShareTest, ReturnedCallsDisplaceTheNewestCalls) {
   start_nodes({}, {.limits = {.max_queued_calls = 18}});
   lose_connection_with_full_queue(/*timeout_decrement=*/1s);

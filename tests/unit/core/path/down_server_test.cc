@@ -79,6 +79,36 @@ TEST_F(DownServerTest, CallsWithFreeSlotsFailToo) {
   expect_immediate_refusal();
 }
 
+// The route search starts after three lost probes, which on some of these paths is just before the verdict.
+TEST_F(DownServerTest, RouteProbesGetTheirRoundTripBeforeTheVerdict) {
+  for (Duration latency = 20ms; latency <= 50ms; latency += 1ms) {
+    simulation.set_default_link({.latency = latency});
+    start_nodes({}, {}, {.slot_count = 1});
+    for (int count = 0; count < 50; ++count) ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+    simulation.run_for(1s);
+    drop_filter = [drop_count = 0](const RecordedDatagram& datagram) mutable {
+      return datagram.get_type() == DatagramType::kClientData && ++drop_count <= 6;
+    };
+    submit_call(kEcho, "transmitted", {.timeout = 10s});
+    EXPECT_THAT(run_call(kEcho, "queued", {.timeout = 10s}), HasResponse("queued"))
+        << latency.count() << " ns";
+    drop_filter = {};
+  }
+}
+
+TEST_F(DownServerTest, ServerThatStatesItsIncarnationIsUp) {
+  drop_filter = [](const RecordedDatagram& datagram) {
+    return datagram.get_type() == DatagramType::kServerData ||
+           (datagram.get_type() == DatagramType::kNotice &&
+            detail::read_layout<detail::Notice>(as_bytes(datagram.bytes))->reason ==
+                detail::NoticeReason::kRouteAlive);
+  };
+  const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 10s});
+  simulation.run_for(2s);
+  drop_filter = {};
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+}
+
 TEST_F(DownServerTest, ServerIsUpWithItsNextPacket) {
   const TrackedCall& call = pause_until_down();
   expect_immediate_refusal();

@@ -1,3 +1,5 @@
+#include <future>
+
 #include "crpc/retry.h"
 #include "unit/core/simulation_fixture.h"
 
@@ -51,6 +53,30 @@ TEST_F(IdempotentRetryTest, OnlyAListedMethodMovesFromAServerThatStaysDown) {
   }
 }
 
+TEST_F(IdempotentRetryTest, TimedAndLaterAttemptsMoveFromADownServerUnlessTheyAreTheLast) {
+  client = &add_client();
+  for (const bool is_timed : {false, true}) {
+    const std::array<testing::Node*, 4> servers{&add_server(), &add_server(), &add_server(), &add_server()};
+    std::vector<Address> addresses;
+    for (const testing::Node* node : servers) addresses.push_back(node->get_address());
+    session = make_retrying_session(client->get_endpoint().open_session(
+                                        ServerName(addresses), {.service_name = ServiceName::make_unnamed()}),
+                                    {.max_attempts = 3, .is_idempotent = is_deferring_method});
+    deferred_calls.clear();
+    const TrackedCall& call = start_deferred_call("", {.timeout = 10s, .record_timing = is_timed});
+    for (const std::size_t expected_count : {2U, 3U, 3U}) {
+      for (testing::Node* node : servers) {
+        if (node->get_endpoint().get_statistics().handlers_run > 0 && !node->is_paused()) node->pause();
+      }
+      simulation.run_for(1s);
+      ASSERT_EQ(deferred_calls.size(), expected_count);
+    }
+    for (testing::Node* node : servers) node->resume();
+    deferred_calls.back().respond(as_bytes("a"));
+    EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+  }
+}
+
 TEST_F(IdempotentRetryTest, CallWaitsForItsOnlyServer) {
   start_nodes();
   session = make_retrying_session(session, {.is_idempotent = is_deferring_method});
@@ -89,6 +115,30 @@ TEST_F(IdempotentRetryTest, CallThatIsCancelledInItsBackoffStaysUnknown) {
   session.cancel(call.id);
   EXPECT_THAT(wait_for_completion(call), HasError(Status::kCancelled, Execution::kUnknown, ""));
   EXPECT_EQ(wait_for_resolution(call).execution, Execution::kUnknown);
+}
+
+// The attempt passes the submission ring.
+TEST(IdempotentRetryOfAClientTest, TimedCallMovesFromADownServer) {
+  const auto key = ClusterKey::generate();
+  const ServerOptions options{.listen = "127.0.0.1:0", .credentials = key, .service_name = "a"};
+  Server blocked_server(options);
+  Server other_server(options);
+  // Its destructor unblocks the handler.
+  std::promise<void> unblock_promise;
+  blocked_server.register_method(kDefer, [future = unblock_promise.get_future().share()](ServerCall call) {
+    future.wait();
+    call.respond(as_bytes("blocked"));
+  });
+  other_server.register_method(kDefer, [](ServerCall call) { call.respond(as_bytes("other")); });
+  blocked_server.start();
+  other_server.start();
+  Client client({.credentials = key});
+  const Session session = make_retrying_session(
+      client.open_session(ServerName({blocked_server.get_local_address(), other_server.get_local_address()}),
+                          {.service_name = "a"}),
+      {.is_idempotent = is_deferring_method});
+  EXPECT_THAT(session.call_blocking(kDefer, ByteView(), {.timeout = 20s, .record_timing = true}),
+              HasResponse("other"));
 }
 
 }  // namespace
