@@ -91,6 +91,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 
 ## Keys and handshakes
 
+- [A client that had given up its connection was refused by a full server](abandoned-connection-holds-entry.md)
 - [Another client takes the entry of a blocked connection](blocked-connection-loses-entry.md)
 - [At `max_connections`, a blocked handler made the server refuse a connected client](blocked-socket-loses-entry.md)
 - [A blocked task called under a dropped key](blocked-task-uses-dropped-key.md)
@@ -291,6 +292,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 
 ## Payments example
 
+- [The audit log lacked a transfer that a new primary had committed](audit-log-lacks-resolved-call.md)
 - [Payments: a failed `promote` blocked every later change of the standby](payments-abandoned-promotion.md)
 - [Payments: `--accept-journals` accepted a journal that the other shards refute](payments-accepted-journal-not-compared.md)
 - [Payments: the flags for a lost transfer also accepted a short shard list](payments-accepted-loss-allows-short-list.md)

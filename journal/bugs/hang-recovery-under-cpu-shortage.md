@@ -28,3 +28,16 @@ In 15 of the 17 records that were classified, only the lone 4 MB calls were late
 
 In another failure of `hang`, a lone call with a timeout of 10 s had been transmitted to the thread that then hung. That is correct: only that thread knows whether the call ran, so promise 1 forbids sending it elsewhere.
 The scenario's limit of 5 s does not allow for it, and was left unchanged.
+
+## In virtual time
+
+Each thread runs for 3 ms and then waits for its CPU, and one client makes one call at a time with 4 MiB in each direction.
+
+| Mean wait | Longest call alone | Beside three clients with 128 small calls each | With a timeout of 1 s, in 12 s |
+|---|---|---|---|
+| 12 ms | 0.45 s | 1.7 s | 46 succeed alone; beside the small calls, all 11 time out |
+| 24 ms | 1.5 s | 3.1 s | 11 of 15 succeed alone; beside the small calls, none |
+
+The probable cause is that a transfer keeps at most three GSO batches in flight beside small calls, and each round trip waits
+for two CPUs. That is a rule of congestion control, and was not changed. No call was refused in this model, so it does not
+explain the refusals. The test is `LoneTransferSucceedsBesideSmallCallsOnAHostShortOfCpuTime`.

@@ -124,3 +124,18 @@ The restart broke `SmallCallsAreServedWhenTcpFlowsStart`, and added nothing on r
 
 With 1,000 senders, whose calls need 77 ms of their 100, a gap may be at most a quarter of the timeout, and equal shares need 47 ms. A large part of those calls failed, and that was not measured again.
 The 53% goodput of `incast/64k-10g` does not show in virtual time, which reaches 98.6%; it was not examined again.
+
+## Open: senders that wait for a CPU
+
+With 300 senders, real sockets time calls out only on a saturated machine. Virtual time shows the same if four threads
+with 75 senders each, and the server, alternately run for 3 ms and wait. The senders' gaps end during a wait, so they send
+together, and that burst exceeds the queue, as [responses in bursts](../incast-of-responses.md) do.
+
+| Mean wait, three seeds | Timeouts in 1 s | Drops per datagram |
+|---|---|---|
+| None | 0 | 0 |
+| 3 ms | 0 | 1.0 to 1.4% |
+| 6 ms | 213 to 349 | 5.6 to 8.4% |
+| 6 ms, only the senders | 0 to 21 | 4.0 to 4.7% |
+
+No fix was tried. The test is `IncastOfPreemptedSendersTimesNoCallOut`.

@@ -17,3 +17,9 @@ limit on top of its returned calls, which the release refused. Its reserve count
 to a healthy server is either refused, or admitted beyond the limit, or fails accepted calls within their share ([itself a bug](reclaim-evicts-returned-calls.md)).
 Counting everything against every call was tried: both `CallsOfALostConnectionLeave...` tests and `SmallCallsLeaveQueueSpaceForAStream` fail. Not tried: charging untransmitted
 calls to the queue while they hold slots, and letting a stream's chunk take a free slot without entering the queue.
+
+**Why the stream's case stays open.** The stream's window holds the chunk's buffer whether or not it is queued, so the
+excess is no further memory. Within the limit, a chunk that finds no room must wait, take reserved room, or evict a call.
+Waiting starves the stream (`SmallCallsLeaveQueueSpaceForAStream`). A reservation for a dead server refuses calls to a healthy
+one (`OldestMessageTakesNoSpaceFromAnotherServer`). Eviction fails accepted calls. Omitting the chunk from the metric would pass
+the test and change nothing. None of these was built.

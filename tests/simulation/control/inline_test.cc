@@ -134,6 +134,22 @@ TEST_F(InlineOverload, StallInsideHandlerDoesNotDisableItsMethod) {
   EXPECT_EQ(stream.ok_count, 1U);
 }
 
+TEST_F(InlineOverload, StallsBelowTheFailureTimeoutRefuseNothingByDefault) {
+  simulation.set_default_link({.faults = kStandardLoss});
+  start_inline_server(200us);
+  add_open_loop_clients(100, 4000, {});
+  simulation.run_for(100ms);
+  for (const Duration stall : {5ms, 5ms, 20ms, 5ms, 60ms, 5ms, 150ms, 5ms}) {
+    server->pause();
+    simulation.run_for(stall);
+    server->resume();
+    simulation.run_for(50ms);
+  }
+  simulation.run_for(2s);
+  EXPECT_GT(workload.sum_counts(&CallStream::ok_count), 9000);
+  EXPECT_EQ(count_failures(), 0);
+}
+
 TEST_F(InlineOverload, StallsOfHealthyServerRefuseNothing) {
   simulation.set_default_link({.faults = kStandardLoss});
   start_inline_server(200us);

@@ -229,5 +229,17 @@ TEST_F(ConnectionTest, IdleClientSeesNoErrorFromDrainedRestart) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+// The first round-trip samples give a probe timeout above idle_timeout.
+TEST_F(ConnectionTest, ProbeOfALostRequestPrecedesTheIdleTimeout) {
+  simulation.set_default_link({.latency = 22ms});
+  start_nodes({.tuning = {.idle_timeout = 100ms}});
+  drop_filter = [has_dropped = false](const RecordedDatagram& datagram) mutable {
+    return datagram.bytes.size() > 1000 && !std::exchange(has_dropped, true);
+  };
+  const std::string request = make_payload(1000);
+  EXPECT_THAT(run_call(kEcho, request, {.timeout = 10s}), HasResponse(request));
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
+}
+
 }  // namespace
 }  // namespace crpc::test

@@ -126,6 +126,8 @@ class FrameClient {
   }
 
   detail::ClientHeader client_header{.watermark = 0, .datagram_limit = 1472, .window_order = 6};
+  /// Of each datagram that exchange_frames has received.
+  std::vector<unsigned> window_orders;
 
  private:
   void send_datagram(std::string_view bytes) {
@@ -137,6 +139,7 @@ class FrameClient {
     std::vector<std::byte> plaintext(datagram.size() - sizeof(header) - protector_.get_tag_bytes());
     ASSERT_TRUE(protector_.open_packet(keys_, header.packet_number, detail::get_layout_bytes(header),
                                        datagram.subspan(sizeof(header)), plaintext.data()));
+    window_orders.push_back(detail::read_layout<detail::AckHeader>(plaintext)->window_order);
     EXPECT_TRUE(detail::decode_server_frames(ByteView(plaintext).subspan(sizeof(detail::AckHeader)),
                                              [&](const auto& frame) { describe_frame(frame, answers); }));
   }

@@ -27,5 +27,19 @@ TEST(HeavyLossTest, RoundsWithoutLossDoNotUndoTheDecrease) {
   EXPECT_LT(controller.get_limits().window_bytes, 4U * 1400);
 }
 
+// A CANCEL waits in such a gap too, and only the next ack shows that a loss has ended.
+TEST(HeavyLossTest, GapOfCallsWithoutADeadlineIsAtMostOneSecond) {
+  CongestionController controller(TrafficClass::kSmall, 1);
+  const TimePoint now{1h};
+  controller.record_ack({.send_time = now - 100us,
+                         .now = now,
+                         .network_rtt = 100us,
+                         .base_rtt = 100us,
+                         .acked_bytes = 1400,
+                         .max_wait = Duration::max() / 4,
+                         .client_count = 1});
+  EXPECT_LE(controller.get_limits().max_gap, 1s);
+}
+
 }  // namespace
 }  // namespace crpc::detail

@@ -13,6 +13,9 @@ class ResponseAdmissionTest : public SimulationTest {
   void SetUp() override {
     start_nodes({.limits = {.max_server_memory_bytes = 1 << 20}});
     server->get_endpoint().register_method(kCustom, [this](ServerCall call) { call.respond(response); });
+    server->get_endpoint().register_method(kDeclaredInline,
+                                           [this](ServerCall call) { call.respond(response); },
+                                           {.max_response_bytes = response.size()});
   }
 
   /// Makes the server retain `count` responses of `method`, each for a paused client of its own.
@@ -40,6 +43,8 @@ class ResponseAdmissionTest : public SimulationTest {
     });
   }
 
+  static constexpr MethodId kDeclaredInline = kCustom + 10;
+
   const Buffer response = Buffer::copy_from(as_bytes(make_payload(210'000)));
 };
 
@@ -58,6 +63,24 @@ TEST_F(ResponseAdmissionTest, PushedRequestIsCheckedAgainWhenItIsComplete) {
   const TrackedCall& call = submit_call(kCustom, make_payload(100'000), {.timeout = 60s});
   wait_until([&] { return get_server_statistics().server_memory_bytes > used_bytes + 100'000; });
   retain_responses(kCustom, 2);
+  EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kServerOverloaded, ""));
+}
+
+TEST_F(ResponseAdmissionTest, DeclaredResponseThatWouldExceedTheLimitIsRefused) {
+  retain_responses(kDeclaredInline, 4);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_THAT(run_call(kDeclaredInline, ""), match_refusal(Status::kServerOverloaded, ""));
+    simulation.run_for(200ms);
+  }
+}
+
+TEST_F(ResponseAdmissionTest, DeclaredResponseOfAPushedRequestStaysWithinTheLimit) {
+  retain_responses(kDeclaredInline, 3);
+  simulation.set_link(*client, *server, {.latency = 50ms});
+  const std::uint64_t used_bytes = get_server_statistics().server_memory_bytes;
+  const TrackedCall& call = submit_call(kDeclaredInline, make_payload(100'000), {.timeout = 60s});
+  wait_until([&] { return get_server_statistics().server_memory_bytes > used_bytes + 100'000; });
+  retain_responses(kDeclaredInline, 1);
   EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kServerOverloaded, ""));
 }
 

@@ -334,5 +334,58 @@ TEST_F(ParallelConnectionsTest, OutcomesAreTrueUnderLossPausesAndRestarts) {
     EXPECT_FALSE(executed_requests.contains(request)) << request;
 }
 
+TEST_F(ParallelConnectionsTest, BlockedConnectionReleasesItsSlotsAfterAKeyRotation) {
+  connect_client(4);
+  server->set_credentials(Credentials(std::vector{key, other_key}));
+  run_open_loop(session, 10ms, 100ms);
+  const Session blocked_session = client->open_session(*server, {.slot_count = 1});
+  const auto statuses = std::make_shared<std::vector<Status>>();
+  const auto record_status = [statuses](const CallResult& result) { statuses->push_back(result.status); };
+  blocked_session.call(kCustom, Buffer(kBlockingRequestBytes), {.timeout = 20s}, record_status);
+  simulation.run_for(50ms);
+  blocked_session.call(kCustom, as_bytes("queued"), {.timeout = 20s}, record_status);
+  client->set_credentials(Credentials(std::vector{other_key, key}));
+  run_open_loop(session, 10ms, 2s);
+  EXPECT_EQ(*statuses, (std::vector{Status::kSessionReset, Status::kOk}));
+}
+
+TEST_F(ParallelConnectionsTest, BlockedConnectionReleasesItsSlotsIfNoOtherConnectionProgresses) {
+  connect_client(4);
+  start_closed_loop(200);
+  simulation.run_for(300ms);
+  ASSERT_EQ(get_client_statistics().client_connections, 4U);
+  const Session blocked_session = client->open_session(*server, {.slot_count = 1});
+  const auto statuses = std::make_shared<std::vector<Status>>();
+  const auto record_status = [statuses](const CallResult& result) { statuses->push_back(result.status); };
+  blocked_session.call(kCustom, Buffer(kBlockingRequestBytes), {.timeout = 20s}, record_status);
+  simulation.run_for(50ms);
+  blocked_session.call(kCustom, as_bytes("queued"), {.timeout = 20s}, record_status);
+  simulation.run_for(1s);
+  stop_closed_loop();
+  simulation.run_for(4s);
+  EXPECT_EQ(*statuses, (std::vector{Status::kSessionReset, Status::kOk}));
+}
+
+TEST_F(ParallelConnectionsTest, CreditsOnABlockedConnectionBlockNoTransfer) {
+  connect_client(4);
+  start_closed_loop(200);
+  simulation.run_for(300ms);
+  ASSERT_EQ(get_client_statistics().client_connections, 4U);
+  const Session bulk_session = client->open_session(*server, {.credit_count = 40});
+  const auto statuses = std::make_shared<std::vector<Status>>();
+  const auto record_status = [statuses](const CallResult& result) { statuses->push_back(result.status); };
+  bulk_session.call(kCustom, Buffer(kBlockingRequestBytes), {.timeout = 20s}, record_status);
+  bulk_session.call(kCustom, as_bytes(make_payload(1'000'000)), {.timeout = 20s}, record_status);
+  simulation.run_for(2s);
+  ASSERT_GT(get_client_statistics().shared_credits_in_use, 0U);
+  bulk_session.call(kCustom, as_bytes(make_payload(1'000'001)), {.timeout = 20s}, record_status);
+  simulation.run_for(1s);
+  EXPECT_THAT(*statuses, ::testing::Contains(Status::kOk));
+  stop_closed_loop();
+  simulation.run_for(8s);
+  EXPECT_EQ(*statuses, std::vector(3, Status::kOk));
+  EXPECT_EQ(get_client_statistics().shared_credits_in_use, 0U);
+}
+
 }  // namespace
 }  // namespace crpc::test

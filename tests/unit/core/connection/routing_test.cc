@@ -156,6 +156,19 @@ TEST_F(RoutingTest, ConnectionLeavesTheChangedSourceOfItsHello) {
   }
 }
 
+TEST_F(RoutingTest, PathThatPassesOnlyWelcomesHoldsNoCallForTwoSeconds) {
+  start_nodes();
+  drop_filter = [this](const RecordedDatagram& datagram) {
+    return datagram.source == server->get_address() && get_client_statistics().handshakes_completed == 1 &&
+           datagram.get_type() != DatagramType::kWelcome;
+  };
+  const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 60s});
+  const TrackedCall& waiting_call = submit_call(kEcho, "b", {.timeout = 60s, .wait_for_ready = true});
+  simulation.run_for(700ms);
+  EXPECT_THAT(call.completions, ElementsAre(match_refusal(Status::kUnavailable, "failure_timeout")));
+  EXPECT_THAT(wait_for_completion(waiting_call), HasResponse("b"));
+}
+
 TEST_F(RoutingTest, ConnectionWithoutAnAckIsReplaced) {
   start_nodes();
   drop_filter = [this](const RecordedDatagram& datagram) {

@@ -59,6 +59,24 @@ TEST_F(DrainTest, WaitsForAClientThatMissedItsResponseOrRefusal) {
   }
 }
 
+// The server knows of no call, so DrainMonitor::kIdleSilence could end its wait.
+TEST_F(DrainTest, ClientWhoseRequestIsAlwaysLostIsNeverSilentFor100Milliseconds) {
+  simulation.set_default_link({.latency = 10ms});
+  drop_filter = [](const RecordedDatagram& datagram) { return datagram.bytes.size() > 200; };
+  const TrackedCall& call = submit_call(kEcho, make_payload(1000), {.timeout = Duration::max()});
+  simulation.run_for(20s);
+  server->get_endpoint().start_drain();
+  for (int count = 0; count < 50; ++count) {
+    datagrams.clear();
+    simulation.run_for(100ms);
+    ASSERT_TRUE(std::ranges::any_of(datagrams, [](const RecordedDatagram& datagram) {
+      return datagram.get_type() == DatagramType::kClientData && datagram.bytes.size() <= 200;
+    }));
+  }
+  drop_filter = {};
+  EXPECT_NE(wait_for_completion(call).execution, Execution::kUnknown);
+}
+
 TEST_F(DrainTest, StatisticsAreServedMeanwhileAndDoNotProlongIt) {
   server->get_endpoint().register_method(
       kStatisticsMethod, [](ServerCall call) { call.respond(as_bytes(make_payload(20'000))); });

@@ -141,6 +141,11 @@ TEST_F(MigrationTest, HungServerThreadBlocksASessionForTwoSecondsAtMost) {
               ElementsAre(HasError(Status::kSessionReset, Execution::kUnknown, "blocked for 1500 ms")));
 }
 
+TEST_F(MigrationTest, CallWithATimeoutOfTwoSecondsPassesAHungServerThread) {
+  submit_call_to_hung_thread({.slot_count = 1});
+  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 2s}), HasResponse("b"));
+}
+
 TEST_F(MigrationTest, CallOnABrieflyHungServerThreadKeepsItsSlotAndItsResponse) {
   const TrackedCall& transmitted_call = submit_call_to_hung_thread({.slot_count = 1});
   const TrackedCall& queued_call = submit_call(kEcho, "b", {.timeout = 20s});
