@@ -26,10 +26,12 @@ REPLICA_THREAD_COUNT = 2
 MIN_CPU_COUNT = 4
 # The random arrivals alone leave gaps of up to about 30 ms.
 CALLS_PER_SECOND_PER_SHARD = 300
+# What the load's one thread can make.
+MAX_CALLS_PER_SECOND = 32_000
 # A takeover waits for etcd's new leader.
 ETCD_ELECTION_TIMEOUT_MS = 100
-# More than the replicas' default election_timeout of 50 ms.
-MAX_GAP_US = 50_000 + 250_000
+# Beyond the replicas' election_timeout.
+MAX_EXCESS_GAP_MS = 250
 CONNECT_SECONDS = 3
 FAULT_START_SECONDS = 1
 OUTAGE_SECONDS = 3
@@ -200,10 +202,13 @@ class ZoneTrial:
         self.note += f"success {format_distribution([gap.end_time for gap in failed_gaps], fault_time)}"
 
 
-def measure_zone_failure(shard_count: int, benchmark: Benchmark) -> Table:
+def measure_zone_failure(shard_count: int, election_timeout_ms: int, benchmark: Benchmark) -> Table:
+    arguments = [*benchmark.environment.extra_serve_arguments, f"--election-timeout-ms={election_timeout_ms}"]
+    environment = replace(benchmark.environment, extra_serve_arguments=arguments)
+    rate = min(CALLS_PER_SECOND_PER_SHARD * shard_count, MAX_CALLS_PER_SECOND)
     seconds = FAULT_START_SECONDS + OUTAGE_SECONDS + REBUILD_SECONDS
     load = Configuration(
-        {"endpoints": 1, "sessions": 4, "rate": CALLS_PER_SECOND_PER_SHARD * shard_count},
+        {"endpoints": 1, "sessions": 4, "rate": rate},
         server_threads=REPLICA_THREAD_COUNT,
         is_replicated=True,
         etcd_election_timeout_ms=ETCD_ELECTION_TIMEOUT_MS,
@@ -217,9 +222,9 @@ def measure_zone_failure(shard_count: int, benchmark: Benchmark) -> Table:
     notes = ["from the fault until the first / half / 90% / the last of the failed shards, in each run:"]
 
     def measure_row(configuration: Configuration) -> Metrics:
-        trial = ZoneTrial(benchmark.environment, shard_count, configuration)
+        trial = ZoneTrial(environment, shard_count, configuration)
         metrics = trial.run_trial()
-        notes.append(f"{benchmark.environment.get_build(configuration).name}: {trial.note}")
+        notes.append(f"{environment.get_build(configuration).name}: {trial.note}")
         return metrics
 
     metrics = ["gap_us", "median_gap_us", "others_gap_us", "needless_takeover_count", "rebuild_us"]
@@ -231,9 +236,15 @@ def measure_zone_failure(shard_count: int, benchmark: Benchmark) -> Table:
         notes=notes,
     )
     for label in judged_rows:
-        for metric, limit in ("gap_us", MAX_GAP_US), ("needless_takeover_count", 0), ("unknown_fraction", 0):
-            table.check_metric(label, metric, limit)
+        table.check_metric(label, "gap_us", 1000 * (election_timeout_ms + MAX_EXCESS_GAP_MS))
+        table.check_metric(label, "needless_takeover_count", 0)
+        table.check_metric(label, "unknown_fraction", 0)
     return table
 
 
-CASES = {"small": partial(measure_zone_failure, 6), "full": partial(measure_zone_failure, 102)}
+CASES = {
+    "small": partial(measure_zone_failure, 6, 50),
+    "full": partial(measure_zone_failure, 102, 50),
+    # At the default election_timeout, the heartbeats of 1,200 replicas alone would occupy 32 CPUs.
+    "large": partial(measure_zone_failure, 400, 120),
+}
