@@ -79,6 +79,10 @@ peak memory was 33 MB above the others'.
 | Reading the code | A candidate waited for ever for entries from a process whose heartbeats arrived. | After two timeouts it chooses again without that process. |
 | Reading the code | Any progress reset the retransmission backoff, so on a slow link each chunk would have caused the repetition of 16. | The backoff stays. |
 
+The rule that the first epoch needs no seal was added after the model. A copy of the model with that rule, in which a live first primary must always make progress, passes 3 million schedules. In 12,579 of them it
+started without a live majority. Two controls fail: with a seal in the first epoch, 16 of 5,000 schedules make no progress, and without one in the second, 200 of 1,940 lose or change an entry.
+The model does not have [the two swaps of a move](restored-backups.md#rollbacks-of-whole-disks), or a rollback of the store.
+
 ## Wrong guesses
 
 - I expected the hard bugs in takeovers and joint quorums. The simulator found none there; four of the eight that simulators found were in the graceful stop, which the model did not have.

@@ -181,7 +181,7 @@ No thread can stand in for a descheduled log thread, so its stalls still delay e
 | One idle call | 26 to 30 us against 10 to 13 on family 26; 44 to 92 against 12 to 14 on family 25, where the backups block | 3 times: met on the first only |
 
 An open loop of 2.5M whole requests per second exceeds the capacity of those hosts. It kept 0.98M with the sender thread. Without it, it kept 0.33M and had one takeover, whose cause was not traced.
-Admission counts only the time to apply, and not the time to send.
+Admission counted only the time to apply, and not the time to send; [Overload](#overload) has the fix.
 
 ### The scenarios at 9a8eafd5
 
@@ -219,6 +219,29 @@ A simulation gave each command 20 or 100 us, and offered 2 to 10 times the capac
 
 The last takeover came from the estimate of the speed: a few cheap calls had let the next entry grow to over 50 ms. Entries now at most double in size from one to the next.
 The core's limit on deferred calls alone was not enough, as the third row shows.
+
+### When sending is the bottleneck
+
+Simulated commands of 1,000 B that cost nothing to apply overloaded the primary's link of 200 Mbit/s, or its log thread, at 40 us per sent datagram. Each cell is one run of 3 s, before and after.
+
+| Bottleneck | Offered calls/s, timeout | Calls that succeeded | Calls `unknown` | Handovers |
+|---|---|---|---|---|
+| Link | 40,000, 100 ms | 27,291, 27,968 | 6,864, 0 | 0, 0 |
+| Link | 40,000, 1 s | 33,089, 34,505 | 9,531, 0 | 1, 1 |
+| Log thread | 25,000, 100 ms | 39,326, 45,096 | 6,117, 0 | 0, 0 |
+| Log thread | 25,000, 1 s | 38,175, 55,723 | 11,507, 1,275 | 1, 0 |
+| Log thread | 50,000, 20 ms | 16,075, 31,347 | 28,446, 13,249 | 0, 0 |
+
+The backlog now includes the uncommitted entries, timed by the oldest of them. Their first 128 KiB do not count, so that a round trip or a slow sync alone refuses nothing. In the last row a full entry takes about a quarter of
+the timeout to send, and 9% of the calls still end as `unknown`. I had also expected a queue before the log thread, and timed whole turns for it. Over 12 cases that changed the goodput by 3% at most, so it was dropped.
+
+The takeover of the benchmark above was probably a handover: the primary's commits were slow for 2 s. A primary cannot tell an overload from a bad link of its own, so that first handover stays. Its heartbeats now state the
+reason, and a successor that is slow too stays for 1,200 election timeouts, as long as its entries progress. Before, the role would have moved every 2 s.
+
+### The clients' slot limit
+
+`max_slots_per_session` also limited the log when it used a backup's main port: with 2 slots, 496 of 5,000 commands were applied in time. That fallback cannot go, because a replica needs only one port. Only clients enforce
+the limit, so the sessions between replicas now override it, which replaces the exception for the log port.
 
 ## Long operations
 

@@ -240,6 +240,7 @@ class Consensus::Implementation {
     log_receiver_.handle_heartbeat(heartbeat);
     process_.accept_copy_order(heartbeat.copy_order);
     if (heartbeat.leaver_id == process_.self.id) process_.leave_state = LeaveState::kPermitted;
+    if (heartbeat.is_slow) process_.slow_epoch = process_.get_epoch();
     if (heartbeat.successor_id == process_.self.id) election_.handle_handover();
     respond_when_durable(request, false);
   }

@@ -7,6 +7,18 @@
 
 namespace crpc::replication::detail::agreement {
 
+namespace {
+
+constexpr int kMaxSlowTimeouts = 40;
+/// The successor of a slow primary tolerates being slow for this many election timeouts.
+constexpr int kSlowSuccessorTimeouts = 1200;
+
+}  // namespace
+
+bool Departures::is_slow() const {
+  return process_.now - prompt_time_ > kMaxSlowTimeouts * process_.options.election_timeout;
+}
+
 bool Departures::may_leave(const PeerReplicator& peer) const {
   const MemberId id = peer.get_process().id;
   return peer.get_report().leave_state != LeaveState::kStaying &&
@@ -63,7 +75,6 @@ const char* Departures::find_handover_obstacle(const PeerReplicator& peer) const
 }
 
 bool Departures::detect_slowness() {
-  constexpr int kMaxSlowTimeouts = 40;
   const ReplicatedLog& log = process_.log;
   const Duration timeout = process_.options.election_timeout;
   const LogIndex received_index = membership_.get_quorum_value(
@@ -73,6 +84,11 @@ bool Departures::detect_slowness() {
     return peer.is_responding() && membership_.is_member(peer.get_process().id);
   });
   if (!has_backup) prompt_time_ = process_.now;
+  // If a handover has not helped, the cause is the load, and each further one would only add a gap.
+  const bool has_progress = received_index > std::exchange(received_index_, received_index);
+  if (has_progress && process_.slow_epoch == process_.get_epoch() - 1 &&
+      process_.now - start_time_ < kSlowSuccessorTimeouts * timeout)
+    prompt_time_ = process_.now;
   if (received_index >= probe_index_) {
     if (process_.now - probe_time_ <= timeout) prompt_time_ = process_.now;
     probe_index_ = log.get_last_index();
@@ -81,7 +97,7 @@ bool Departures::detect_slowness() {
   const LogIndex previous_index = std::exchange(durable_index_, log.get_durable_index());
   if (durable_index_ != previous_index || durable_index_ >= log.get_commit_index())
     disk_progress_time_ = process_.now;
-  return process_.now - std::min(prompt_time_, disk_progress_time_) > kMaxSlowTimeouts * timeout ||
+  return is_slow() || process_.now - disk_progress_time_ > kMaxSlowTimeouts * timeout ||
          log.get_offset(log.get_commit_index()) >
              log.get_offset(log.get_durable_index()) + process_.options.max_log_bytes / 2;
 }

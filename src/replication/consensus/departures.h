@@ -19,6 +19,8 @@ class Departures {
 
   /// Zero if there is none.
   MemberId get_successor_id() const { return successor_id_; }
+  /// Whether entries have been slow to reach a majority for long.
+  bool is_slow() const;
   bool may_leave(const PeerReplicator& peer) const;
 
   /// See Consensus::request_handover.
@@ -48,6 +50,9 @@ class Departures {
   RunTime probe_time_{};
   /// When one last took less than an election timeout.
   RunTime prompt_time_;
+  /// What a majority had received at the last tick.
+  LogIndex received_index_ = 0;
+  const RunTime start_time_ = process_.now;
   /// When the disk last stored an entry or lacked no committed one, and its last entry.
   RunTime disk_progress_time_;
   LogIndex durable_index_ = 0;

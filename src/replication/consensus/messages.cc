@@ -44,7 +44,8 @@ auto tie_fields(Value& value) {  // NOLINT(readability-function-cognitive-comple
   } else if constexpr (std::same_as<Type, AppendRequest>) {
     return std::tie(value.progress, value.batch);
   } else if constexpr (std::same_as<Type, HeartbeatRequest>) {
-    return std::tie(value.progress, value.base_index, value.copy_order, value.successor_id, value.leaver_id);
+    return std::tie(value.progress, value.base_index, value.copy_order, value.successor_id, value.leaver_id,
+                    value.is_slow);
   } else if constexpr (std::same_as<Type, BackupReport>) {
     return std::tie(value.sequence, value.round, value.is_matched, value.received_index, value.match_index,
                     value.commit_index, value.applied_index, value.unapplied_bytes, value.state,

@@ -88,6 +88,8 @@ struct HeartbeatRequest {
   /// The process that should take over, and one that may stop. Zero for none.
   MemberId successor_id = 0;
   MemberId leaver_id = 0;
+  /// The primary wants to hand over because its entries take too long to reach a majority.
+  bool is_slow = false;
 };
 
 /// Answers both. It is cumulative, so the one with the greatest sequence replaces all others of its sender.

@@ -94,7 +94,7 @@ void Primary::advance_quorum() {
 void Primary::send_heartbeat(PeerReplicator& peer) {
   peer.send_heartbeat({get_progress(), process_.log.get_base().index, process_.copy_order,
                        departures_.get_successor_id(),
-                       departures_.may_leave(peer) ? peer.get_process().id : 0});
+                       departures_.may_leave(peer) ? peer.get_process().id : 0, departures_.is_slow()});
 }
 
 }  // namespace crpc::replication::detail::agreement

@@ -73,6 +73,8 @@ struct ProcessState {
   MemberId primary_id = 0;
   std::optional<Address> primary_address;
   RunTime primary_heard_time{};
+  /// The last epoch whose primary has reported HeartbeatRequest::is_slow.
+  std::optional<Epoch> slow_epoch;
   StorageOperationId epoch_operation = 0;
   StorageOperationId durable_operation = 0;
 

@@ -13,6 +13,8 @@ constexpr Duration kGatherInterval = std::chrono::microseconds(50);
 constexpr Duration kGatherDelayPerExchange = std::chrono::microseconds(20);
 /// An entry of this size takes no further batch.
 constexpr std::size_t kFullEntryBytes = std::size_t{64} << 10;
+/// With fewer uncommitted bytes, the time of a commit is a round trip or a sync, and no backlog.
+constexpr std::size_t kMaxUncountedBytes = 2 * kFullEntryBytes;
 /// The processor prefetches the rest of a long batch by itself.
 constexpr std::size_t kMaxPrefetchedBytes = 2048;
 constexpr std::size_t kMaxRetainedResultBytes = 4 * kFullEntryBytes;
@@ -42,7 +44,7 @@ void CommandPipeline::stop_serving() {
   serving_.set_period(kNotServing);
   serving_.set_backlog({});
   groups_.clear();
-  call_count_ = 0;
+  call_count_ = record_bytes_ = 0;
   abandon_batches(BatchOutcome::kUndecided);
 }
 
@@ -54,14 +56,25 @@ void CommandPipeline::refuse_batches() {
   }
 }
 
-void CommandPipeline::publish_backlog() {
+void CommandPipeline::publish_backlog(TimePoint now) {
   std::size_t call_count = call_count_;
   // Otherwise the rings hold only the calls of one interval, and reading each would miss the cache.
   if (gather_signal_.is_raised() && (was_group_full_ || !consensus_.can_append())) {
     for (const BatchRing* ring : rings_) call_count += ring->count_waiting_calls();
   }
   serving_.set_full_batch_call_count(speed_.get_full_call_count());
-  serving_.set_backlog(speed_.estimate_time(call_count));
+  serving_.set_backlog(std::max(speed_.estimate_time(call_count), estimate_send_time(now)));
+}
+
+// The oldest group shows how long its queue has taken. A longer queue does not raise the estimate, because it
+// may have grown during a stall.
+Duration CommandPipeline::estimate_send_time(TimePoint now) const {
+  if (record_bytes_ <= kMaxUncountedBytes) return Duration::zero();
+  const Group& oldest = groups_.front();
+  const std::size_t counted_bytes = record_bytes_ - kMaxUncountedBytes;
+  const double ratio =
+      static_cast<double>(counted_bytes) / static_cast<double>(std::max(counted_bytes, oldest.queued_bytes));
+  return std::chrono::duration_cast<Duration>((now - oldest.gather_time) * ratio);
 }
 
 TimePoint CommandPipeline::get_gather_time() const {
@@ -119,9 +132,14 @@ void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
     for (const ByteBuffer* bytes : {&taken->batch->records, &taken->batch->queries})
       crpc::detail::prefetch_for_read(bytes->data(), std::min(bytes->size(), kMaxPrefetchedBytes));
   }
-  Group& group = groups_.emplace_back(Group{
-      .batch_count = batch_count, .call_count = call_count, .gather_time = now, .wall_time = wall_time});
   call_count_ += call_count;
+  record_bytes_ += record_bytes;
+  Group& group = groups_.emplace_back(Group{.batch_count = batch_count,
+                                            .call_count = call_count,
+                                            .gather_time = now,
+                                            .wall_time = wall_time,
+                                            .record_bytes = record_bytes,
+                                            .queued_bytes = record_bytes_});
   if (record_bytes == 0) {
     group.barrier = consensus_.start_barrier();
   } else {
@@ -177,6 +195,7 @@ void CommandPipeline::finish_group(ByteView records) {
   const Group group = groups_.front();
   groups_.pop_front();
   call_count_ -= group.call_count;
+  record_bytes_ -= group.record_bytes;
   FieldReader fields(records);
   prefetch_batch(taken_batches_.front());
   for (std::size_t remaining_count = group.batch_count; remaining_count-- > 0;) {

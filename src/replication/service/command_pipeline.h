@@ -49,7 +49,7 @@ class CommandPipeline {
   /// Passes the waiting batches to consensus if they are due.
   void gather_batches(TimePoint now, LogTime wall_time);
   /// Lets the sockets refuse the calls that would be late.
-  void publish_backlog();
+  void publish_backlog(TimePoint now);
   /// Returns when gather_batches has work without a further event.
   TimePoint get_gather_time() const;
   /// Returns the waiting batches of a replica that does not serve.
@@ -73,6 +73,9 @@ class CommandPipeline {
     BarrierId barrier = 0;
     TimePoint gather_time;
     LogTime wall_time;
+    std::size_t record_bytes = 0;
+    /// Of this group and the earlier ones that were unfinished at `gather_time`.
+    std::size_t queued_bytes = 0;
   };
 
   struct GroupSize {
@@ -86,6 +89,8 @@ class CommandPipeline {
   bool has_waiting_batches() const {
     return gather_signal_.is_raised() || local_batches_.size() > taken_local_count_;
   }
+  /// Returns how long a new entry would wait for the earlier ones to reach the backups.
+  Duration estimate_send_time(TimePoint now) const;
   /// Moves waiting batches to `taken_batches_` until they fill an entry.
   GroupSize take_batches();
   void apply_entry(const CommittedEntry& committed);
@@ -114,6 +119,7 @@ class CommandPipeline {
   std::deque<Group> groups_;
   /// Of `groups_`.
   std::size_t call_count_ = 0;
+  std::size_t record_bytes_ = 0;
   /// When the next group is due, while another is in flight and otherwise.
   TimePoint busy_gather_time_;
   TimePoint idle_gather_time_;

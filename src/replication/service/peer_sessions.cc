@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "endpoint/event_loop.h"
+
 namespace crpc::replication::detail {
 
 const CallOptions& PeerSessions::get_call_options(Lane lane) {
@@ -16,8 +18,15 @@ const Session* PeerSessions::find_session(Address address, std::uint16_t log_por
   constexpr std::uint32_t kEntrySlotCount = 4096;
   static_assert(2 * kEntrySlotCount > kMaxEntryBytesInFlight / kFragmentBytes + kMaxEntryMessagesInFlight);
   if (log_port != 0 && std::exchange(peer.log_port, log_port) != log_port) peer.log_sessions = {};
-  Session& session = (log_port != 0 ? peer.log_sessions : peer.sessions).at(static_cast<std::size_t>(lane));
-  if (session) return &session;
+  auto& [session, core] =
+      (log_port != 0 ? peer.log_sessions : peer.sessions).at(static_cast<std::size_t>(lane));
+  if (session) {
+    // The limits that the peer states in each handshake are meant for its clients, and would throttle the
+    // log.
+    crpc::detail::CallQueues::set_server_limits(*core->peer, crpc::detail::kMaxSlotCount,
+                                                crpc::detail::kMaxCreditCount);
+    return &session;
+  }
   peer.address = address;
   if (log_port != 0) address.port = log_port;
   // A copy has a connection of its own, so that entries do not wait for its congestion window.
@@ -28,7 +37,10 @@ const Session* PeerSessions::find_session(Address address, std::uint16_t log_por
       .service_name = log_port != 0 ? kLogServiceName : service_name_,
       .connection_index = lane == Lane::kSnapshot ? 1U : 0U};
   try {
-    session = endpoint_.open_session(address, options);
+    auto backend = crpc::detail::EventLoop::get_loop(endpoint_).open_session(address, options,
+                                                                             /*follows_redirects=*/false);
+    core = &static_cast<crpc::detail::ClientSession&>(*backend);
+    session = Session(std::move(backend));
   } catch (const Error& error) {
     report_problem(peer, error.what());
     return nullptr;

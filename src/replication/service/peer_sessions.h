@@ -8,6 +8,10 @@
 #include "replication/service/message_fragments.h"
 #include "replication/service/peer_route.h"
 
+namespace crpc::detail {
+struct ClientSession;
+}  // namespace crpc::detail
+
 namespace crpc::replication::detail {
 
 /// Carries the requests of Consensus, and its responses.
@@ -56,10 +60,15 @@ class PeerSessions {
   }
 
  private:
+  struct LaneSession {
+    Session session;
+    /// Lives as long as `session`.
+    const crpc::detail::ClientSession* core = nullptr;
+  };
   struct Peer {
-    std::array<Session, 3> sessions;
+    std::array<LaneSession, 3> sessions;
     /// The same lanes to `log_port`.
-    std::array<Session, 3> log_sessions;
+    std::array<LaneSession, 3> log_sessions;
     std::uint16_t log_port = 0;
     /// The last failure that was logged.
     std::string warning;

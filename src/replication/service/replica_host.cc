@@ -174,9 +174,6 @@ ClientOptions make_log_thread_options(const ReplicaOptions& options) {
                        .faults = server.faults,
                        .log = server.log};
   if (!server.cpus.empty()) client.cpus = {server.cpus[get_log_thread_index(options) % server.cpus.size()]};
-  // These two are meant for clients, and would limit the entries in flight to the log port.
-  client.limits.max_slots_per_session = Limits().max_slots_per_session;
-  client.limits.max_credits_per_session = Limits().max_credits_per_session;
   client.tuning.busy_poll = false;
   // The pipeline forms the batches.
   client.tuning.max_batch_delay = Duration::zero();

@@ -81,6 +81,21 @@ TEST_F(TakeoverTest, OwnPauseIsNotSilence) {
   EXPECT_EQ(shard->get_stored_record().value().epoch, 1);
 }
 
+TEST_F(TakeoverTest, SlownessThatEveryPrimaryHasCausesOneHandoverPerMinute) {
+  start_shard();
+  // The round trip grows by steps, so that no process is silent for an election timeout.
+  for (const Duration delay : {milliseconds(10), milliseconds(20), milliseconds(28)}) {
+    shard->set_network_faults({.min_delay = delay, .max_delay = delay});
+    run_load(milliseconds(100), milliseconds(5));
+  }
+  run_load(seconds(3), milliseconds(5));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 2);
+  EXPECT_LT(run_load(seconds(55), milliseconds(5)), milliseconds(20));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 2);
+  run_load(seconds(10), milliseconds(5));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 3);
+}
+
 TEST_F(TakeoverTest, SlowDisksDoNotPreventATakeover) {
   options.has_disks = true;
   start_shard();

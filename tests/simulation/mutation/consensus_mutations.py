@@ -64,6 +64,8 @@ CONSENSUS_MUTATIONS = [
     expect_test_failure("own-pause-is-silence", "OwnPauseIsNotSilence",
                         "std::clamp<Duration>(now - poll_time_, Duration(0), 2 * tick_interval)",
                         "now - poll_time_"),
+    expect_test_failure("slow-successor-hands-over", "SlownessThatEveryPrimaryHasCausesOneHandoverPerMinute",
+                        "heartbeat.is_slow", "false"),
     # Changes of members.
     expect_violation("no-joint-quorum", LOSS,
                      "get_quorum_value(process_.get_countable_index(), get_match_index)",

@@ -69,6 +69,59 @@ INSTANTIATE_TEST_SUITE_P(Loads, LogOverloadTest,
                                            OverloadCase{100us, 10, 100ms}, OverloadCase{100us, 5, 1s},
                                            OverloadCase{1ms, 3, 1s}));
 
+struct SendOverloadCase {
+  const char* name;
+  crpc::testing::HardwareOptions hardware;
+  Duration timeout;
+  /// Of commands with 1,000 bytes, which the primary sends twice.
+  double min_goodput_per_second;
+};
+
+void PrintTo(const SendOverloadCase& value, std::ostream* output) { *output << value.name; }
+
+class SendOverloadTest : public ShardFixture, public ::testing::WithParamInterface<SendOverloadCase> {};
+
+TEST_P(SendOverloadTest, CallsThatTheLogCannotSendInTimeAreRefused) {
+  constexpr Duration kRunTime = 2s;
+  constexpr Duration kBurstInterval = 640us;
+  constexpr int kBurstSize = 16;
+  options.hardware = GetParam().hardware;
+  configure_replica = [](ListReplica& application) {
+    application.machine.command_hook = [](Operation&) { return true; };
+  };
+  start_shard();
+  std::vector<Session> sessions(10);
+  for (Session& each : sessions) {
+    each = ShardedSession(simulation.add_client().get_endpoint(), cluster->get_seeds(), "list",
+                          {.session = {.slot_count = 1024}})
+               .get_shard(0);
+  }
+  const auto counts = std::make_shared<std::map<Execution, double>>();
+  const std::string command(1000, 'x');
+  const std::int64_t burst_count = kRunTime / kBurstInterval;
+  for (std::int64_t burst = 0; burst < burst_count; ++burst) {
+    for (int index = 0; index < kBurstSize; ++index) {
+      sessions[burst % sessions.size()].call(
+          kAppendMethod, as_bytes(command), {.timeout = GetParam().timeout},
+          [counts](const CallResult& result) { ++(*counts)[result.execution]; });
+    }
+    simulation.run_for(kBurstInterval);
+  }
+  EXPECT_GT((*counts)[Execution::kExecuted] / (kRunTime / 1s), GetParam().min_goodput_per_second);
+  simulation.run_for(GetParam().timeout);
+  EXPECT_LT((*counts)[Execution::kUnknown] / static_cast<double>(burst_count * kBurstSize), 0.01);
+}
+
+// The link allows about 11,000 commands per second, and the log thread about 15,000.
+INSTANTIATE_TEST_SUITE_P(
+    Bottlenecks, SendOverloadTest,
+    ::testing::Values(SendOverloadCase{"Link",
+                                       {.egress_bits_per_second = 2e8, .egress_queue_bytes = 256 << 10},
+                                       100ms,
+                                       8'000},
+                      SendOverloadCase{"LogThread", {.cpu_per_sent_datagram = 40us}, 100ms, 13'000}),
+    ::testing::PrintToStringParamName());
+
 class LongOperationTest : public ShardFixture {
  protected:
   /// The input of an operation is its duration in milliseconds.

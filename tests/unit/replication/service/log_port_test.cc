@@ -76,6 +76,22 @@ TEST_F(LogPortTest, TheSlotLimitForClientsDoesNotSlowTheLog) {
   EXPECT_GT(get_replica(0).get_statistics().commands_applied, 4900);
 }
 
+TEST_F(LogPortTest, TheSlotLimitForClientsDoesNotSlowTheLogOnTheMainPorts) {
+  options.replica.server.limits.max_slots_per_session = 2;
+  options.replica.server.limits.max_credits_per_session = 2;
+  simulation.set_default_link({.latency = 200us});
+  start_shard();
+  block_log_ports();
+  simulation.run_for(100ms);
+  const std::string command(1000, 'x');
+  for (int index = 0; index < 5000; ++index) {
+    get_replica(0).submit_command(kAppendMethod, as_bytes(command), [](const CallResult&) {});
+    simulation.run_for(20us);
+  }
+  EXPECT_GT(get_replica(0).get_statistics().commands_applied, 4900);
+  EXPECT_TRUE(cluster->is_healthy());
+}
+
 TEST_F(LogPortTest, ALogPortRequiresAReplicasKeyAndItsToken) {
   std::vector<ClusterKey> keys;
   for (const char* name : {"replica", "frontend"}) keys.emplace_back(ClusterKey::generate()).name = name;
