@@ -58,6 +58,7 @@ TEST_F(IdempotentRetryTest, TimedAndLaterAttemptsMoveFromADownServerUnlessTheyAr
   for (const bool is_timed : {false, true}) {
     const std::array<testing::Node*, 4> servers{&add_server(), &add_server(), &add_server(), &add_server()};
     std::vector<Address> addresses;
+    addresses.reserve(servers.size());
     for (const testing::Node* node : servers) addresses.push_back(node->get_address());
     session = make_retrying_session(client->get_endpoint().open_session(
                                         ServerName(addresses), {.service_name = ServiceName::make_unnamed()}),
