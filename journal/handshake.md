@@ -213,6 +213,12 @@ which is 120% of the thread, and the queue then keeps the probes coming. `Nearly
 A model reviewer found two more remainders. If the scaled storm starts with a restart of the server instead of new sessions, it completes 61 exchanges per second, the sixteenth that a backlog leaves
 (`KeyExchangesGetHalfOfTheTimeOfARestartedServer`). And a call was `unavailable` on one of the seeds 7001 to 7060 (`HealthyServerIsDeclaredDownOnNoFurtherSeed`). Neither was traced.
 
+The false verdicts were [traced and fixed](failing-peers.md#false-verdicts) later.
+
+**A later watermark does not end that collapse.** A client that delayed its lone watermark by 200 times the server's queueing delay, up to 10 s, sent a
+quarter fewer datagrams in the overload. The server then recovered from the test's pause of 100 ms, but from none of 300 ms or 1.5 s, where probes and
+cancellations alone saturate it. That would have passed the test and left the bug, so it was not kept.
+
 ## The size of a HELLO
 
 No answer may exceed its HELLO. Padding every HELLO to 256 bytes was simplest, and failed twice: it did not cross an IPv6 route with an MTU of 300, and after 300 simultaneous
