@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <string>
 
 #include "crpc/replication/sharded_session.h"
@@ -17,6 +19,8 @@ struct ShardDirectory {
   ServerName seeds;
   /// It has no shards if the application has stated the count.
   ShardMap map;
+  /// The locators for which ShardLocator::set_connecting is true.
+  std::unique_ptr<std::atomic<int>> connecting_count = std::make_unique<std::atomic<int>>(0);
 };
 
 }  // namespace crpc::replication::detail

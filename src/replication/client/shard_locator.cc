@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "api/stage_divider.h"
 #include "endpoint/event_loop.h"
@@ -17,7 +18,12 @@ constexpr std::chrono::milliseconds kWatchDuration{200};
 constexpr Duration kFailedWatchBackoff = std::chrono::milliseconds(20);
 /// The shard's replicas may all have moved if none has answered for this long.
 constexpr Duration kSearchDelay = 2 * kWatchDuration;
-constexpr Duration kSearchInterval = std::chrono::milliseconds(50);
+/// Searches are half of the stall apart, within these bounds, because all clients ask the same few seeds.
+constexpr Duration kMinSearchInterval = std::chrono::milliseconds(50);
+constexpr Duration kMaxSearchInterval = std::chrono::seconds(1);
+/// A client that connects to many shards at once waits behind its own handshakes, and those of other clients.
+/// A watch would add two handshakes to each.
+constexpr Duration kWatchDelayPerConnectingShard = std::chrono::milliseconds(10);
 constexpr std::size_t kSeedsPerSearch = 3;
 
 }  // namespace
@@ -44,9 +50,17 @@ ShardLocator::Replica& ShardLocator::get_replica(const Address& address) {
   return replica;
 }
 
+void ShardLocator::set_connecting(bool is_connecting) {
+  if (std::exchange(is_connecting_, is_connecting) != is_connecting)
+    *directory_->connecting_count += is_connecting ? 1 : -1;
+}
+
 void ShardLocator::watch_shard(bool is_primary_silent, TimePoint stall_time, TimePoint now) {
+  if (is_connecting_ && location_ &&
+      now < stall_time + (*directory_->connecting_count - 1) * kWatchDelayPerConnectingShard)
+    return;
   if (now >= search_time_ && (!location_ || now >= std::max(stall_time, answer_time_) + kSearchDelay)) {
-    search_time_ = now + kSearchInterval;
+    search_time_ = now + std::clamp((now - stall_time) / 2, kMinSearchInterval, kMaxSearchInterval);
     ask_other_replicas();
   }
   if (!location_) return;

@@ -27,12 +27,18 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
 
   ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<const ShardDirectory> directory,
                std::uint32_t shard_index, Listener listener);
+  ShardLocator(const ShardLocator&) = delete;
+  ShardLocator& operator=(const ShardLocator&) = delete;
+  ~ShardLocator() { set_connecting(false); }
 
   const std::optional<ShardLocation>& get_location() const { return location_; }
   /// Returns a session to the primary, whose connection carries no call of the application. Requires a
   /// location.
   const Session& get_primary_session() { return get_replica(location_->primary).session; }
 
+  /// True while calls wait for a new connection that has met no error. It delays watch_shard, the more so the
+  /// more shards are in that state.
+  void set_connecting(bool is_connecting);
   /// Keeps one request outstanding at each backup, which that answers once it knows a higher epoch. Call it
   /// repeatedly for as long as calls have been stalled, since `stall_time`.
   void watch_shard(bool is_primary_silent, TimePoint stall_time, TimePoint now);
@@ -66,6 +72,7 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   TimePoint answer_time_;
   TimePoint search_time_;
   std::size_t search_count_ = 0;
+  bool is_connecting_ = false;
 };
 
 }  // namespace crpc::replication::detail

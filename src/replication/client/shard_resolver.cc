@@ -7,9 +7,12 @@
 namespace crpc::replication::detail {
 namespace {
 
-/// A connection that finishes not even its oldest call between two ticks makes the client watch for a
+/// A silent connection that finishes not even its oldest call between two ticks makes the client watch for a
 /// takeover. That is early enough to have connections to the backups before an election ends.
 constexpr Duration kTickInterval = std::chrono::milliseconds(10);
+/// A primary that answers probes is almost always just slow, and a watch for each of its calls would cost
+/// more than the calls. But its log thread may hang, so a call of this age counts as a stall too.
+constexpr Duration kAnsweredStallAge = std::chrono::seconds(1);
 constexpr Duration kMinAttemptBackoff = std::chrono::microseconds(500);
 constexpr Duration kMaxAttemptBackoff = std::chrono::milliseconds(50);
 /// A backoff adds at most the stall so far, divided by this, to a gap.
@@ -179,12 +182,14 @@ void ShardResolver::schedule_step(TimePoint time) {
 void ShardResolver::start_ticks(TimePoint now) {
   if (tick_time_ != TimePoint::max()) [[likely]]
     return;
+  locator_->set_connecting(connections_.empty());
   tick_time_ = locator_->get_location() ? now + kTickInterval : now;
   schedule_step(tick_time_);
 }
 
 TimePoint ShardResolver::record_failure(TimePoint now) {
   stall_time_ = std::min(stall_time_, now);
+  locator_->set_connecting(false);
   schedule_step(TimePoint{});
   return now +
          std::clamp((now - stall_time_) / kAttemptBackoffDivisor, kMinAttemptBackoff, kMaxAttemptBackoff);
@@ -236,6 +241,7 @@ void ShardResolver::run_tick(TimePoint now) {
     stall_time_ = std::min(stall_time_, now);
   } else {
     stall_time_ = TimePoint::max();
+    locator_->set_connecting(false);
     if (locator_->get_location()) refusal_reason_.clear();
   }
   const bool has_calls = stall_time_ <= now || peer_.queued_count + retained_calls_.get_delayed_count() > 0 ||
@@ -259,8 +265,9 @@ bool ShardResolver::detect_stall(TimePoint now) {
     const TimePoint submit_time = connection.core->find_exchange()->get_oldest_submit_time();
     // The calls of an overloaded primary are old too, but each tick finds another as the oldest.
     const TimePoint previous_time = std::exchange(connection.oldest_submit_time, submit_time);
-    has_stalled_call |= submit_time <= now - kTickInterval &&
-                        (submit_time == previous_time || previous_time == TimePoint::max());
+    const Duration min_age = connection.core->is_server_answering() ? kAnsweredStallAge : kTickInterval;
+    has_stalled_call |=
+        submit_time <= now - min_age && (submit_time == previous_time || previous_time == TimePoint::max());
     has_open_connection |= connection.state == ConnectionState::kOpen && connection.core->takes_new_calls();
   }
   return has_stalled_call || retained_calls_.has_unresolved_calls() ||
@@ -278,6 +285,7 @@ void ShardResolver::follow_new_primary(TimePoint now) {
   // The new primary gets a tick to answer before the replicas are asked again.
   stall_time_ = TimePoint::max();
   tick_time_ = now + kTickInterval;
+  locator_->set_connecting(true);
   for (auto& [id, connection] : connections_) {
     if (connection.state == ConnectionState::kEnded) {
       connection.request_time = now;

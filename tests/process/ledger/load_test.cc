@@ -85,6 +85,13 @@ TEST_F(Load, ReportsWavesTimelineAndEndpoints) {
   EXPECT_EQ(results["endpoint_bytes"].size(), 5);
 }
 
+TEST_F(Load, EndsAfterTheCallsOfEachSession) {
+  ServerProcess server = start_server();
+  ChildProcess load = start_load(server.get_address(), {"--seconds=3600", "--depth=4", "--sessions=3",
+                                                        "--calls-per-session=50", "--threads=2"});
+  EXPECT_EQ(finish_load(load)["ok"], 2 * 3 * 50);
+}
+
 TEST_F(Load, FollowsTheRateAndTheSkew) {
   ServerProcess hot = start_server();
   ServerProcess cold = start_server();
