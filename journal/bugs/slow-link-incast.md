@@ -138,4 +138,6 @@ together, and that burst exceeds the queue, as [responses in bursts](../incast-o
 | 6 ms | 213 to 349 | 5.6 to 8.4% |
 | 6 ms, only the senders | 0 to 21 | 4.0 to 4.7% |
 
+On seven mostly reserved CPUs of a machine with a load average of 64, the tester's script had 0, 8 and 0 timeouts, all in its warm-up, and 1.7 to 2.0% drops (ba855cdc).
+
 No fix was tried. The test is `IncastOfPreemptedSendersTimesNoCallOut`.
