@@ -55,7 +55,7 @@ void ShardLocator::set_connecting(bool is_connecting) {
     *directory_->connecting_count += is_connecting ? 1 : -1;
 }
 
-void ShardLocator::watch_shard(bool is_primary_silent, TimePoint stall_time, TimePoint now) {
+void ShardLocator::watch_shard(TimePoint stall_time, TimePoint now) {
   if (is_connecting_ && location_ &&
       now < stall_time + (*directory_->connecting_count - 1) * kWatchDelayPerConnectingShard)
     return;
@@ -64,6 +64,7 @@ void ShardLocator::watch_shard(bool is_primary_silent, TimePoint stall_time, Tim
     ask_other_replicas();
   }
   if (!location_) return;
+  const bool is_primary_silent = listener_.is_primary_silent();
   for (const Address& address : location_->replicas) {
     if (address != location_->primary) ask_replica(address, kWatchDuration.count(), is_primary_silent);
   }
@@ -161,7 +162,7 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
   report_failure(Status::kUnavailable, "it has no record of that shard");
   if (!is_watch) return;
   answer_time_ = loop_.get_time();
-  if (!map->refusal_reason.empty() || address == location_->primary)
+  if (address == location_->primary || (!map->refusal_reason.empty() && listener_.is_primary_silent()))
     listener_.on_refusal(Status::kUnavailable, map->refusal_reason);
 }
 

@@ -23,6 +23,9 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
     std::function<void()> on_new_primary;
     /// Why the shard takes no calls. An empty text means that its primary knows no such reason.
     std::function<void(Status, std::string)> on_refusal;
+    /// The reason of another replica counts only while this returns true: that replica may be cut off or
+    /// behind.
+    std::function<bool()> is_primary_silent;
   };
 
   ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<const ShardDirectory> directory,
@@ -41,7 +44,7 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   void set_connecting(bool is_connecting);
   /// Keeps one request outstanding at each backup, which that answers once it knows a higher epoch. Call it
   /// repeatedly for as long as calls have been stalled, since `stall_time`.
-  void watch_shard(bool is_primary_silent, TimePoint stall_time, TimePoint now);
+  void watch_shard(TimePoint stall_time, TimePoint now);
   /// Asks the backups once whether replicas have moved, and the primary if one fails. Requires a location.
   void refresh_location();
 

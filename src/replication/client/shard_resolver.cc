@@ -28,6 +28,8 @@ constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
 constexpr std::size_t kMaxDelayedCalls = 16384;
 
 constexpr CallError kPrimaryDeposed{Status::kSessionReset, {"its server is no longer the shard's primary"}};
+constexpr CallError kConnectionNotOpened{
+    Status::kTimeout, {"the shard's primary has not opened the connection within the call's timeout"}};
 
 /// Clients that started together would otherwise all connect to the backups at once.
 Duration draw_refresh_delay(crpc::detail::EventLoop& loop, Duration max_delay) {
@@ -68,7 +70,11 @@ ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::
                     schedule_step(TimePoint{});
                   },
               .on_refusal = [this](Status status,
-                                   std::string reason) { set_refusal_reason(status, std::move(reason)); }})),
+                                   std::string reason) { set_refusal_reason(status, std::move(reason)); },
+              .is_primary_silent =
+                  [this] {
+                    return std::ranges::none_of(peer_.connections, &ClientConnection::is_server_answering);
+                  }})),
       retained_calls_(loop.get_client().get_queues()),
       refresh_time_(loop.get_time() + draw_refresh_delay(loop, kFirstRefreshDelay)) {
   if (const auto& location = locator_->get_location()) {
@@ -130,8 +136,15 @@ bool ShardResolver::handle_connect_error(const CallError& error) {
 }
 
 std::optional<CallError> ShardResolver::explain_queue_timeout() const {
-  if (refusal_reason_.empty()) return std::nullopt;
-  return CallError{refusal_status_, {}, &refusal_reason_};
+  if (!refusal_reason_.empty()) return CallError{refusal_status_, {}, &refusal_reason_};
+  // The core would take these timeouts for an overload, and shed the next calls once the connection is open.
+  const auto has_state = [this](ConnectionState state) {
+    return std::ranges::any_of(connections_,
+                               [state](const auto& entry) { return entry.second.state == state; });
+  };
+  if (has_state(ConnectionState::kUnopened) && !has_state(ConnectionState::kOpen))
+    return kConnectionNotOpened;
+  return std::nullopt;
 }
 
 bool ShardResolver::handle_refusal(std::uint64_t connection_id, const Call& call, const Completion& refusal,
@@ -224,10 +237,7 @@ void ShardResolver::advance_calls(TimePoint now) {
   end_connections(now);
   retained_calls_.expire_calls(refusal_reason_, now);
   if (now >= tick_time_) run_tick(now);
-  if (stall_time_ <= now) {
-    const bool is_silent = std::ranges::none_of(peer_.connections, &ClientConnection::is_server_answering);
-    locator_->watch_shard(is_silent, stall_time_, now);
-  }
+  if (stall_time_ <= now) locator_->watch_shard(stall_time_, now);
   retained_calls_.queue_repeated_calls();
   if (peer_.queued_count > 0) get_pool().schedule_peer(peer_, now);
   send_requests(now);

@@ -111,6 +111,30 @@ TEST_P(TakeoverTest, ClientsNeedAboutOneHandshakeEach) {
   EXPECT_LE(count_handshakes() - earlier_count, is_reachable ? 8U : 5U);
 }
 
+TEST_F(ShardedTest, OverloadAfterATakeoverIsNotReportedWithTheOldPrimarysReason) {
+  start_cluster({.replica = {.data_directory = "data"}});
+  const Session session = open_session({.session = {.slot_count = 1}}).get_shard(0);
+  expect_success(submit_command(session));
+  const std::vector<Node*> replicas = list_replicas();
+  for (const Node* backup : {replicas[1], replicas[2]}) {
+    simulation_.partition_one_way(*replicas[0], *backup);
+    simulation_.partition_one_way(*backup, *replicas[0]);
+  }
+  simulation_.run_for(200ms);
+  expect_success(submit_command(session));
+  for (std::size_t index = 0; index < kReplicaCount; ++index)
+    get_machines().get_machine(0, index).set_disk_delay(100ms);
+  for (int count = 0; count < 300; ++count) {
+    submit_command(session, {.timeout = 300ms});
+    simulation_.run_for(5ms);
+  }
+  std::map<std::string, int> status_counts;
+  for (const TrackedCall& call : calls_)
+    ++status_counts[std::string(to_string(wait_for_result(call.result).status))];
+  EXPECT_EQ(status_counts["unavailable"], 0);
+  EXPECT_GT(status_counts["server_overloaded"], 100);
+}
+
 // Refused attempts to open a connection must not teach its congestion control that the path is slow.
 TEST_F(ShardedTest, BacklogLeavesPromptlyAfterTheShardHasRefusedForLong) {
   simulation_.set_default_link({.latency = 1ms, .faults = {.loss = 0.03}});

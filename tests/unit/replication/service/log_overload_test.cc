@@ -144,6 +144,24 @@ TEST_F(LongOperationTest, ALongQueryIsAnsweredWithoutATakeover) {
   EXPECT_EQ(get_replica(0).get_statistics().queries_run, 1);
 }
 
+TEST_F(LongOperationTest, CallsThatHaveWaitedForTheirConnectionAreNotShedAsAnOverload) {
+  start_shard();
+  start_call(open_plain_session(0), kListMethod, "1700");
+  simulation.run_for(10ms);
+  const Session new_session =
+      ShardedSession(simulation.add_client().get_endpoint(), cluster->get_seeds(), "list", {.shard_count = 1})
+          .get_shard(0);
+  std::vector<std::shared_ptr<std::string>> outcomes;
+  for (int count = 0; count < 30; ++count) {
+    outcomes.push_back(start_call(new_session, kAppendMethod, "0"));
+    simulation.run_for(50ms);
+  }
+  // The connection is opened after 1,690 ms, and each call has 1 s.
+  EXPECT_THAT(wait_for_outcome(outcomes[0]), HasSubstr("timeout/not_executed"));
+  for (std::size_t index = 15; index < outcomes.size(); ++index)
+    EXPECT_THAT(wait_for_outcome(outcomes[index]), ::testing::Not(HasSubstr("/"))) << index;
+}
+
 TEST_F(LongOperationTest, LongCommandsGetTheirResults) {
   start_shard();
   for (int index = 1; index <= 10; ++index) EXPECT_EQ(append_item("200"), std::to_string(index));
