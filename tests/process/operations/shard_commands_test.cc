@@ -108,6 +108,24 @@ TEST_F(ShardCommandsTest, ReplaceMovesADeadBackupALiveOneAndThePrimary) {
   EXPECT_EQ(count_updates(), update_count);
 }
 
+TEST_F(ShardCommandsTest, RecoverContinuesAPrimaryWhoseBackupsWereBothReplaced) {
+  start_shard();
+  const std::uint64_t update_count = run_load();
+  for (const std::size_t index : {1, 2}) replicas.erase(addresses[index]);
+  for (const std::size_t index : {1, 2}) {
+    ASSERT_EQ(
+        run_tool("shard replace", fmt::format("--from {} --to {}", addresses[index], addresses[index + 3]))
+            .exit_code,
+        0);
+    start_replica(addresses[index + 3]);
+  }
+  wait_for_status([](const auto& shard) {
+    return shard["reason"].dump().find("A replica moves only with that majority") != std::string::npos;
+  });
+  recover_shard();
+  EXPECT_EQ(count_updates(), update_count);
+}
+
 TEST_F(ShardCommandsTest, RecoverStatesTheLossAndContinuesFromTheSurvivor) {
   start_shard();
   const std::uint64_t update_count = run_load();
