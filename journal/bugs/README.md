@@ -7,6 +7,8 @@ have since been replaced. The README lists [those that are open](../../README.md
 
 - [A shard was created with two members that had stopped](creation-after-voters-left.md)
 - [A backup with an interrupted copy blocked the takeover](interrupted-copy-blocks-takeover.md)
+- [A sharded session gave the wrong cause for timeouts in its queue](sharded-queue-timeouts-misattributed.md)
+- [A client with a small `max_message_bytes` never resolved its calls](resolution-exceeds-client-limit.md)
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)
 
 ## Congestion, overload and loss

@@ -27,10 +27,11 @@ void RetainedCalls::add_delayed_call(DetachedCall& call, TimePoint due_time) {
   ++delayed_count_;
 }
 
-std::vector<UnresolvedCall> RetainedCalls::list_unresolved_calls(std::uint64_t connection_id) const {
+std::vector<UnresolvedCall> RetainedCalls::list_unresolved_calls(std::uint64_t connection_id,
+                                                                 std::size_t max_count) const {
   std::vector<UnresolvedCall> calls;
   for (const DetachedCall& call : unresolved_calls_.at(connection_id)) {
-    if (calls.size() == kMaxCallsPerResolution) break;
+    if (calls.size() == max_count) break;
     calls.push_back({call.sequence, call.method});
   }
   return calls;

@@ -32,8 +32,8 @@ class RetainedCalls {
     return unresolved_calls_.contains(connection_id);
   }
   std::size_t get_delayed_count() const { return delayed_count_; }
-  /// Returns the first kMaxCallsPerResolution of a connection that has some.
-  std::vector<UnresolvedCall> list_unresolved_calls(std::uint64_t connection_id) const;
+  /// Returns the first `max_count` of a connection that has some.
+  std::vector<UnresolvedCall> list_unresolved_calls(std::uint64_t connection_id, std::size_t max_count) const;
   TimePoint get_min_deadline() const { return get_earliest_deadline(deadlines_); }
 
   void release_delayed_calls(TimePoint now);

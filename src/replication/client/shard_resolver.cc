@@ -416,7 +416,11 @@ void ShardResolver::handle_open_result(Connection& connection, const CallResult&
 }
 
 void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& connection) {
-  ResolveRequest request{connection.proof, retained_calls_.list_unresolved_calls(connection_id)};
+  const std::size_t max_bytes = loop_.get_context().options.limits.max_message_bytes;
+  ResolveRequest request{
+      connection.proof,
+      retained_calls_.list_unresolved_calls(connection_id, compute_max_resolved_calls(max_bytes)),
+      static_cast<std::uint32_t>(max_bytes)};
   const Buffer bytes = encode_client_message(request);
   auto apply_outcomes = [this, connection_id, calls = std::move(request.calls)](Connection& ended,
                                                                                 const CallResult& result) {

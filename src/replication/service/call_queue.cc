@@ -176,7 +176,8 @@ void CallQueue::submit_resolution(ServerCall& call) {
   const auto request = decode_or_refuse<ResolveRequest>(call);
   if (!request) return;
   const ByteBuffer body = encode_resolution_record(*request);
-  submit_record(call, CallKind::kResolve, RecordKind::kResolve, request->connection.handle, body.get_view());
+  submit_record(call, CallKind::kResolve, RecordKind::kResolve, request->connection.handle, body.get_view(),
+                request->max_response_bytes);
 }
 
 void CallQueue::submit_release(ServerCall& call) {
@@ -186,7 +187,7 @@ void CallQueue::submit_release(ServerCall& call) {
 }
 
 void CallQueue::submit_record(ServerCall& call, CallKind kind, RecordKind record_kind,
-                              ConnectionHandle handle, ByteView body) {
+                              ConnectionHandle handle, ByteView body, std::uint32_t max_response_bytes) {
   if (!admit_call(call, BatchRing::kCapacity)) return;
   ByteBuffer& records = get_open_batch().records;
   append_record(records, record_kind, handle, body);
@@ -194,7 +195,8 @@ void CallQueue::submit_record(ServerCall& call, CallKind kind, RecordKind record
   hold_call(call, {.connection_id = socket_.get_call_id().connection_id,
                    .input_offset = static_cast<std::uint32_t>(records.size() - body.size()),
                    .input_bytes = static_cast<std::uint32_t>(body.size()),
-                   .kind = kind});
+                   .kind = kind,
+                   .max_response_bytes = max_response_bytes});
 }
 
 // The batch already has the operation, so an exception would pair the later calls with the wrong results.
@@ -291,8 +293,10 @@ void CallQueue::answer_current_call(ServerCall& call) {
     return queued_call.method->answer_call(call, input, current_result_);
   if (queued_call.kind == CallKind::kOpen) return bind_connection(call);
   if (queued_call.kind == CallKind::kRelease) return call.respond(ByteView());
-  call.respond(build_resolve_response(input, current_result_.payload, context_.methods,
-                                      context_.max_message_bytes, context_.statistics.calls_resolved));
+  const std::size_t max_bytes =
+      std::min<std::size_t>(context_.max_message_bytes, queued_call.max_response_bytes);
+  call.respond(build_resolve_response(input, current_result_.payload, context_.methods, max_bytes,
+                                      context_.statistics.calls_resolved));
 }
 
 void CallQueue::bind_connection(ServerCall& call) {

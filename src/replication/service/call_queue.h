@@ -56,6 +56,8 @@ class CallQueue final : public crpc::detail::CallHolder {
     std::uint32_t input_offset = 0;
     std::uint32_t input_bytes = 0;
     CallKind kind = CallKind::kCommand;
+    /// Of a resolution.
+    std::uint32_t max_response_bytes = 0;
   };
   struct SocketBatch : CallBatch {
     std::size_t count_input_bytes() const { return records.size() + queries.size(); }
@@ -89,7 +91,7 @@ class CallQueue final : public crpc::detail::CallHolder {
   /// Returns false, with `call` answered, unless Prepare has made a valid proposal.
   bool run_prepare(ServerCall& call, const ReplicatedMethod& method, Proposal& proposal) const;
   void submit_record(ServerCall& call, CallKind kind, RecordKind record_kind, ConnectionHandle handle,
-                     ByteView body);
+                     ByteView body, std::uint32_t max_response_bytes = 0);
   void hold_call(ServerCall& call, QueuedCall queued_call) noexcept;
   /// Withdraws the last submitted batch from the ring, if the calls of the open one fit into it.
   bool try_withdraw_batch();

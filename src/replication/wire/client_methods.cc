@@ -20,7 +20,9 @@ static auto tie_fields(FieldOrder, OpenRequest& value) { return std::tie(value.s
 static auto tie_fields(FieldOrder, OpenResponse& value) { return std::tie(value.handle, value.epoch); }
 static auto tie_fields(FieldOrder, ConnectionProof& value) { return std::tie(value.handle, value.secret); }
 static auto tie_fields(FieldOrder, UnresolvedCall& value) { return std::tie(value.sequence, value.method); }
-static auto tie_fields(FieldOrder, ResolveRequest& value) { return std::tie(value.connection, value.calls); }
+static auto tie_fields(FieldOrder, ResolveRequest& value) {
+  return std::tie(value.connection, value.calls, value.max_response_bytes);
+}
 static auto tie_fields(FieldOrder, ResolvedOutcome& value) {
   return std::tie(value.status, value.execution, value.error_code, value.payload);
 }
@@ -65,6 +67,14 @@ std::optional<Message> decode_client_message(ByteView bytes) {
   reader.read_field(message);
   if (reader.is_truncated() || !is_valid_message(message)) return std::nullopt;
   return message;
+}
+
+std::size_t compute_max_resolved_calls(std::size_t max_message_bytes) {
+  const std::size_t empty_bytes = encode_client_message(ResolveRequest{}).size();
+  const std::size_t call_bytes =
+      encode_client_message(ResolveRequest{{}, {UnresolvedCall{}}}).size() - empty_bytes;
+  return std::clamp<std::size_t>((max_message_bytes - std::min(max_message_bytes, empty_bytes)) / call_bytes,
+                                 1, kMaxCallsPerResolution);
 }
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the parameter is a type.

@@ -98,7 +98,12 @@ struct ResolveRequest {
   ConnectionProof connection;
   /// 1 to kMaxCallsPerResolution, by ascending sequence.
   std::vector<UnresolvedCall> calls;
+  /// The client's max_message_bytes.
+  std::uint32_t max_response_bytes = UINT32_MAX;
 };
+
+/// Returns how many calls a ResolveRequest of at most `max_message_bytes` has room for, and at least 1.
+std::size_t compute_max_resolved_calls(std::size_t max_message_bytes);
 
 /// A final outcome. A command or query without a completion record has Status::kUnavailable,
 /// Execution::kNotExecuted and kNotServingErrorCode, which makes the client repeat it. The calls of an absent

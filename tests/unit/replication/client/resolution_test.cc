@@ -126,6 +126,25 @@ TEST_F(ShardedResolutionTest, ResultsBeyondOneMessageAreResolvedInParts) {
   for (std::size_t index = first_index; index < calls_.size(); ++index) expect_success(calls_[index]);
 }
 
+TEST_F(ShardedResolutionTest, ResolutionsFitTheClientsMaxMessageBytes) {
+  Node& client = simulation_.add_client({.limits = {.max_message_bytes = 500}});
+  const Session session = ShardedSession(client.get_endpoint(), get_machines().get_seeds(), kBankService,
+                                         {.session = {.slot_count = 64}})
+                              .get_shard(0);
+  expect_success(submit_command(session));
+  // The backups store the commands, and only the next primary commits them.
+  const std::vector<Node*> replicas = list_replicas();
+  for (const Node* backup : {replicas[1], replicas[2]}) simulation_.partition_one_way(*backup, *replicas[0]);
+  const std::size_t first_index = calls_.size();
+  for (int count = 0; count < 50; ++count) submit_command(session, {}, 0, 200);
+  const TrackedCall& large_call = submit_command(session, {}, 0, 600);
+  simulation_.run_for(10ms);
+  replicas[0]->crash();
+  for (std::size_t index = first_index; index + 1 < calls_.size(); ++index) expect_success(calls_[index]);
+  expect_failure(large_call.result, Status::kResponseTooLarge, Execution::kExecuted,
+                 "max_message_bytes of 500");
+}
+
 TEST_F(ShardedResolutionTest, CallThatTimesOutBeforeTheTakeoverIsResolvedAfterIt) {
   const TrackedCall& committed_call = submit_unanswered_command({.timeout = 5ms});
   const TrackedCall& lost_call = submit_lost_command({.timeout = 5ms});
