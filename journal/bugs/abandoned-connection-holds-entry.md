@@ -9,6 +9,9 @@
 WELCOME or with the refusal, the client sends that connection's CLOSE, and ignores the first refusal. The wire format is
 unchanged: the server sees a late packet.
 
+The first version sent the CLOSE while it handled the answer. An endpoint that also serves can have an open reply then,
+which seed 557002712 found among 30,000 (`CloseWaitsForTheOpenReplyOfTheSameEndpoint`).
+
 | Option | Why not |
 |---|---|
 | A HELLO parameter that names the connection | It brings back a part of succession, and a server would have to check who may name one |

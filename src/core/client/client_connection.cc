@@ -42,6 +42,16 @@ void change_server(Peer& peer, std::uint64_t incarnation, TimePoint now) {
   CallQueues::change_server(peer, incarnation, now);
 }
 
+bool is_close_due(const Peer& peer) {
+  return peer.abandoned_connection && peer.abandoned_connection->is_close_due();
+}
+
+/// A new connection has reached `incarnation` on `route`.
+void close_abandoned_connection(Peer& peer, const Route& route, std::uint64_t incarnation, TimePoint now) {
+  const std::unique_ptr<AbandonedConnection> connection = std::move(peer.abandoned_connection);
+  if (connection && connection->get_incarnation() == incarnation) connection->send_close(route, now);
+}
+
 }  // namespace
 
 ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQueues& queues, Peer& peer)
@@ -141,8 +151,6 @@ void ClientConnection::handle_welcome(const ReceivedWelcome& received) {
     ++context_.statistics.datagrams_malformed;
     return;
   }
-  if (const auto abandoned = std::exchange(peer_.abandoned_connection, nullptr))
-    abandoned->send_close(get_route(), received.welcome.incarnation, arrival_time);
   select_peer_statistics();  // The server may have stated its service name.
   link_.emplace(context_, queues_, peer_, liveness_, *channel, received.welcome,
                 handshake_.estimate_rtt(arrival_time));
@@ -178,7 +186,7 @@ void ClientConnection::handle_notice(const Notice& notice, Duration retry_delay,
     peer_.key_id = handshake_.get_key_id();
     // The next HELLO finds the entry free.
     if (!error || (notice.reason == NoticeReason::kConnectionLimit && peer_.abandoned_connection &&
-                   peer_.abandoned_connection->send_close(get_route(), notice.incarnation, now)))
+                   peer_.abandoned_connection->record_refusal(notice.incarnation)))
       return;
     // Behind a load balancer or a name, another server may be ready for the calls.
     if (!is_parallel() && (notice.reason != NoticeReason::kDraining || !route_.report_failure(true, now)))
@@ -323,7 +331,7 @@ TimePoint ClientConnection::get_keepalive_time(TimePoint now) const {
 }
 
 TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
-  if (!link_) return handshake_.get_hello_time();
+  if (!link_) return is_close_due(peer_) ? TimePoint{} : handshake_.get_hello_time();
   if (link_->has_path_challenge()) return TimePoint{};
   if (state_ == State::kClosing) return link_->recovery.get_probe_time();
   const TimePoint keepalive_time = get_keepalive_time(now);
@@ -338,6 +346,7 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
 
 void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (state_ == State::kClosed) return;
+  if (!link_ && is_close_due(peer_)) peer_.abandoned_connection->send_close(get_route(), now);
   if (!link_)
     return is_parallel() ? run_parallel_handshake(receive_horizon, now) : run_handshake(receive_horizon, now);
   if (is_parallel() && take_parallel_retirement(*this, now)) start_retirement();
@@ -361,6 +370,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
     set_state(State::kClosing);
     link_->send_close(now);
   } else if (now >= get_keepalive_time(now)) {
+    if (!liveness_.has_ack()) close_abandoned_connection(peer_, get_route(), link_->incarnation, now);
     liveness_.record_keepalive();
     link_->send_probe(false, now);
   } else {

@@ -280,7 +280,7 @@ struct Peer {
   /// What the calls on other servers than that of `server_incarnation` hold, by incarnation and session
   /// index.
   std::map<std::uint64_t, std::map<std::uint32_t, SlotUsage>> former_usage;
-  /// Null again from the next WELCOME on.
+  /// Null again from the first packet of the next connection on.
   std::unique_ptr<AbandonedConnection> abandoned_connection;
   /// Consecutive connections that the server dropped before their first ack. The next handshake takes it.
   std::uint32_t eviction_count = 0;

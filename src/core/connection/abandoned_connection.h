@@ -17,9 +17,17 @@ class AbandonedConnection {
   AbandonedConnection& operator=(const AbandonedConnection&) = delete;
   ~AbandonedConnection() { context_.protector.erase_keys(channel_.keys); }
 
-  /// `incarnation` has answered on `route`. Returns true if that is its server, and gets its first CLOSE.
-  bool send_close(const Route& route, std::uint64_t incarnation, TimePoint now) {
-    if (incarnation != incarnation_) return false;
+  std::uint64_t get_incarnation() const { return incarnation_; }
+  bool is_close_due() const { return is_close_due_; }
+  /// `incarnation` is at max_connections. Returns true if the first CLOSE will free an entry there.
+  bool record_refusal(std::uint64_t incarnation) {
+    is_close_due_ = incarnation == incarnation_;
+    return is_close_due_ && !has_sent_close_;
+  }
+  /// Not for use while datagrams are received: the endpoint's server may have an open batch.
+  void send_close(const Route& route, TimePoint now) {
+    is_close_due_ = false;
+    has_sent_close_ = true;
     channel_.address = route.address;
     channel_.local_address = route.get_local_address();
     // The server may lack the latest key offer, and drops a packet of the other parity.
@@ -29,7 +37,6 @@ class AbandonedConnection {
       context_.writer.append_frame<CloseFrame>();
       context_.writer.end_batch(now);
     }
-    return !std::exchange(has_sent_close_, true);
   }
 
  private:
@@ -37,6 +44,7 @@ class AbandonedConnection {
   Channel channel_;
   ClientHeader header_;
   std::uint64_t incarnation_;
+  bool is_close_due_ = false;
   bool has_sent_close_ = false;
 };
 

@@ -9,8 +9,10 @@ namespace {
 class AbandonedConnectionTest : public SimulationTest, public ::testing::WithParamInterface<bool> {
  public:
   void abandon_connection(std::size_t max_connections) {
-    start_nodes(
+    server = &add_server(
         {.credentials = Credentials({key, other_key}), .limits = {.max_connections = max_connections}});
+    client = &add_server();
+    session = client->open_session(*server);
     connect_session();
     simulation.partition_nodes(*client, *server);
     const TrackedCall& call = submit_call(kEcho, "lost");
@@ -46,6 +48,22 @@ TEST_P(AbandonedConnectionTest, ClientTakesNoSecondEntry) {
   ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
   const Session first_session = std::exchange(session, add_client().open_session(*server));
   EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b"));
+}
+
+// The client's endpoint reads a request and the server's answer to the HELLO in one poll.
+TEST_P(AbandonedConnectionTest, CloseWaitsForTheOpenReplyOfTheSameEndpoint) {
+  for (const std::size_t max_connections : {1, 2}) {
+    abandon_connection(max_connections);
+    const Session reverse_session =
+        add_client({.credentials = Credentials({key, other_key})}).open_session(*client);
+    ASSERT_TRUE(reverse_session.call_blocking(kEcho, ByteView()).is_ok());
+    const TrackedCall& call = submit_call(kEcho, "a");
+    ASSERT_EQ(wait_for_datagram().get_type(), DatagramType::kHello);
+    client->pause();
+    simulation.schedule_task(100us, [this] { client->resume(); });
+    EXPECT_THAT(reverse_session.call_blocking(kEcho, as_bytes("b")), HasResponse("b"));
+    EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+  }
 }
 
 }  // namespace
