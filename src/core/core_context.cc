@@ -50,6 +50,10 @@ bool CoreContext::accept_packet(const Channel& channel, std::uint64_t packet_num
   return true;
 }
 
+void CoreContext::log_callback_exception() const {
+  options.log(LogLevel::kError, "a callback threw: " + describe_current_exception());
+}
+
 bool CoreContext::verify_control(ByteView datagram, std::size_t body_bytes) {
   if (datagram.size() < body_bytes + kControlTagBytes) {
     ++statistics.datagrams_malformed;

@@ -71,13 +71,13 @@ class CoreContext {
 
   /// Runs application code. An exception is logged, because it must not unwind through the core.
   template <class Function>
-  void run_callback(Function&& function) const {
+  [[gnu::always_inline]] void run_callback(Function&& function) const {
     fork_detector.exit_if_inherited();
     try {
       const ForkGuard fork_guard;
       function();
     } catch (...) {
-      options.log(LogLevel::kError, "a callback threw: " + describe_current_exception());
+      log_callback_exception();
     }
   }
 
@@ -123,6 +123,7 @@ class CoreContext {
 
  private:
   bool verify_control(ByteView datagram, std::size_t body_bytes);
+  [[gnu::cold]] void log_callback_exception() const;
 
   BatchDelayController client_delay_controller_{Duration::max()};
 };

@@ -23,4 +23,13 @@ void fill_padding(std::span<std::byte> padding, std::uint64_t position) {
   }
 }
 
+bool verify_long_padding(crpc::ByteView padding, std::uint64_t position) {
+  const std::byte* expected = &kPaddingPattern[position % kPaddingPeriod];
+  for (std::size_t offset = 0; offset < padding.size(); offset += kPaddingPeriod) {
+    if (std::memcmp(&padding[offset], expected, std::min(kPaddingPeriod, padding.size() - offset)) != 0)
+      return false;
+  }
+  return true;
+}
+
 }  // namespace ledger

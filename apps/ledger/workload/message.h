@@ -75,12 +75,13 @@ extern const std::array<std::byte, 2 * kPaddingPeriod> kPaddingPattern;
 
 /// Padding is a section of one periodic pseudorandom byte sequence, starting at `position`.
 void fill_padding(std::span<std::byte> padding, std::uint64_t position);
+/// Is not inlined, because its loop would take the registers of the handlers.
+bool verify_long_padding(crpc::ByteView padding, std::uint64_t position);
 inline bool verify_padding(crpc::ByteView padding, std::uint64_t position) {
-  const std::byte* expected = &kPaddingPattern[position % kPaddingPeriod];
-  for (; padding.size() > kPaddingPeriod; padding = padding.subspan(kPaddingPeriod)) {
-    if (std::memcmp(padding.data(), expected, kPaddingPeriod) != 0) return false;
-  }
-  return padding.empty() || std::memcmp(padding.data(), expected, padding.size()) == 0;
+  if (padding.empty()) return true;
+  if (padding.size() > kPaddingPeriod) [[unlikely]]
+    return verify_long_padding(padding, position);
+  return std::memcmp(padding.data(), &kPaddingPattern[position % kPaddingPeriod], padding.size()) == 0;
 }
 
 inline std::uint64_t compute_checksum(const FieldWords& words, std::size_t message_bytes) {

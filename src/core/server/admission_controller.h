@@ -89,8 +89,9 @@ class AdmissionController {
     return QueueDelayLimiter::is_call_late({now_ - arrival_time_, time_remaining, method.inline_time});
   }
   /// These two return why a new call is refused, or kNone. Its client expects `response_bytes`.
-  RefusalReason check_call(ServerConnection& connection, RegisteredMethod& method, std::size_t request_bytes,
-                           std::size_t response_bytes, Duration time_remaining) {
+  [[gnu::always_inline]] RefusalReason check_call(ServerConnection& connection, RegisteredMethod& method,
+                                                  std::size_t request_bytes, std::size_t response_bytes,
+                                                  Duration time_remaining) {
     connection.time_remaining_code = CallParameters::encode_budget(time_remaining);
     scheduler_.record_call(time_remaining, now_);
     const auto verdict = socket_limiter_.check_call(

@@ -118,9 +118,11 @@ inline bool CallDispatcher::has_memory(MethodId method, const RegisteredMethod& 
                            .is_new_call = true});
 }
 
-inline RefusalReason CallDispatcher::check_admission(MethodId method, RegisteredMethod* target,
-                                                     const CallParameters& parameters,
-                                                     std::size_t request_bytes, const PushFrame* push) {
+[[gnu::always_inline]] inline RefusalReason CallDispatcher::check_admission(MethodId method,
+                                                                            RegisteredMethod* target,
+                                                                            const CallParameters& parameters,
+                                                                            std::size_t request_bytes,
+                                                                            const PushFrame* push) {
   if (request_bytes > get_connection().channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
   if (connections_.is_draining() && !is_inspection_method(method) && !is_control_method(method))
     return RefusalReason::kDraining;
