@@ -75,9 +75,16 @@ class BatchRing {
     submitted_call_count_ -= slots_[--submitted_count_ % kCapacity].call_count;
     return true;
   }
+  [[gnu::always_inline]] void prefetch_submission() const {
+    crpc::detail::prefetch_for_write(&submission_, 1);
+    crpc::detail::prefetch_for_write(&slots_[submitted_count_ % kCapacity], 1);
+  }
+  bool has_returned_batch() const {
+    return reclaimed_count_ != published_finished_count_.load(std::memory_order_acquire);
+  }
   /// Returns true, once for each batch in order, if the log thread has given it back.
   bool reclaim_batch() {
-    if (reclaimed_count_ == published_finished_count_.load(std::memory_order_acquire)) return false;
+    if (!has_returned_batch()) return false;
     ++reclaimed_count_;
     return true;
   }

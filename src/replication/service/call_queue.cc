@@ -14,7 +14,7 @@ constexpr std::size_t kFullBatchBytes = std::size_t{32} << 10;
 constexpr int kBacklogFactor = 4;
 constexpr std::size_t kMaxFreeBatches = 64;
 constexpr std::size_t kExpectedResultBytes = 16;
-constexpr std::size_t kMaxPrefetchedResultBytes = 1024;
+constexpr std::size_t kMaxPrefetchedBytes = 1024;
 /// The rest of the ring is for the reserved methods, which overload must not shed.
 constexpr std::uint64_t kMaxOperationBatches = BatchRing::kCapacity / 2;
 
@@ -66,6 +66,9 @@ inline bool CallQueue::admit_call(ServerCall& call, std::uint64_t max_batches) {
 
 inline const CallQueue::Binding& CallQueue::find_binding(std::uint64_t connection_id) {
   if (cached_connection_id_ != connection_id) {
+    // This is the first call of a received batch, so finish_batch follows.
+    ring_.prefetch_submission();
+    crpc::detail::prefetch_for_read(&context_.gather_signal, sizeof(context_.gather_signal));
     const auto position = bindings_.find(connection_id);
     if (position != bindings_.end()) context_.serving.count_active_connection(position->second.counted_round);
     cached_binding_ = position != bindings_.end() ? position->second : Binding();
@@ -220,6 +223,16 @@ void CallQueue::SocketBatch::take_calls(SocketBatch& other) {
   other.queries.truncate(0);
 }
 
+// Some processors move a modified line to the core that reads it, so the inputs have left this core too. The
+// batch is written again after its answers.
+inline void CallQueue::SocketBatch::prefetch_shared_lines() const {
+  crpc::detail::prefetch_for_write(static_cast<const CallBatch*>(this), sizeof(CallBatch));
+  for (const ByteView bytes : submitted_views) {
+    crpc::detail::prefetch_for_write(
+        bytes.data(), std::min(bytes.size() + crpc::detail::kCacheLineBytes, kMaxPrefetchedBytes));
+  }
+}
+
 bool CallQueue::try_withdraw_batch() {
   if (submitted_batches_.empty()) return false;
   const SocketBatch& last = *submitted_batches_.back();
@@ -241,14 +254,19 @@ void CallQueue::finish_batch() {
   }
   SocketBatch& batch = *submitted_batches_.back();
   batch.expected_result_bytes = std::min(batch.results.capacity(), batch.calls.size() * kExpectedResultBytes);
+  batch.submitted_views = {batch.records.get_view(), batch.queries.get_view(),
+                           ByteView(batch.results.data(), batch.expected_result_bytes)};
   ring_.submit_batch(batch, batch.calls.size(), ++batch.exchange_count);
   if (!context_.gather_signal.is_raised()) context_.gather_signal.raise_signal();
 }
 
 void CallQueue::send_answers() {
+  if (submitted_batches_.empty()) return;
+  submitted_batches_.front()->prefetch_shared_lines();
   while (ring_.reclaim_batch()) {
     std::unique_ptr<SocketBatch> batch = std::move(submitted_batches_.front());
     submitted_batches_.pop_front();
+    if (ring_.has_returned_batch()) submitted_batches_.front()->prefetch_shared_lines();
     answer_batch(*batch);
     if (free_batches_.size() == kMaxFreeBatches) continue;
     for (ByteBuffer* bytes : {&batch->records, &batch->queries, &batch->results})
@@ -259,8 +277,6 @@ void CallQueue::send_answers() {
 }
 
 void CallQueue::answer_batch(const SocketBatch& batch) {
-  crpc::detail::prefetch_for_read(batch.results.data(),
-                                  std::min(batch.results.size(), kMaxPrefetchedResultBytes));
   current_batch_ = &batch;
   socket_.set_stage_times(batch.stage_times);
   FieldReader record_results(batch.results.get_view());

@@ -64,7 +64,12 @@ class CallQueue final : public crpc::detail::CallHolder {
     /// Moves the calls of `other` to the end of this batch.
     void take_calls(SocketBatch& other);
 
+    /// Starts to load what the log thread has read or written.
+    void prefetch_shared_lines() const;
+
     alignas(64) std::vector<QueuedCall> calls;
+    /// Of `records`, `queries` and the expected `results` at the submission. Their own headers are shared.
+    std::array<ByteView, 3> submitted_views;
     std::size_t exchange_count = 0;
   };
   /// What a connection's open call has returned.
