@@ -9,6 +9,9 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A backup with an interrupted copy blocked the takeover](interrupted-copy-blocks-takeover.md)
 - [A sharded session gave the wrong cause for timeouts in its queue](sharded-queue-timeouts-misattributed.md)
 - [A client with a small `max_message_bytes` never resolved its calls](resolution-exceeds-client-limit.md)
+- [A full client queue blocked the search for the primary](full-queue-blocks-shard-search.md)
+- [A member that was being replaced could not recover its shard](replaced-member-cannot-recover.md)
+- [Stored responses block a former primary's log (open)](stored-responses-block-the-log.md)
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)
 
 ## Congestion, overload and loss

@@ -1,6 +1,6 @@
 #include "api/intercepting_session.h"
 
-#include "core/server/call_holder.h"
+#include "api/control_methods.h"
 
 namespace crpc::detail {
 namespace {

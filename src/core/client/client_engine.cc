@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "api/control_methods.h"
 #include "core/client/parallel_connections.h"
 
 namespace crpc::detail {
@@ -198,9 +199,13 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
   reclaim_queue_space(call.session, request_bytes, 1);
   // A Client applies the expiry limit before its ring. Refusing a call here would cost as much as its expiry.
   const bool is_from_ring = submission.submit_time != TimePoint{};
-  if (const auto error = is_from_ring ? check_limits(call.session, request_bytes, 1)
-                                      : check_admission(call.session, request_bytes))
-    return refuse_call(call, *error);
+  const auto error = is_from_ring ? check_limits(call.session, request_bytes, 1)
+                                  : check_admission(call.session, request_bytes);
+  // The calls that fill the endpoint's queue may be waiting for a control call, such as the search for a
+  // primary.
+  const bool may_pass = is_control_method(submission.method) &&
+                        call.session.queued_count < call.session.options.max_queued_calls;
+  if (error && !(may_pass && error->status == Status::kQueueFull)) return refuse_call(call, *error);
   // A small call behind another one changes nothing for the connection.
   const bool is_behind = submission.request.size() <= kMaxSmallMessageBytes && !call.session.queue.empty();
   try {

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "api/control_methods.h"
 #include "crpc/server_call.h"
 
 namespace crpc {
@@ -21,13 +22,6 @@ struct ServerCallId {
   std::uint64_t connection_id;
   std::uint64_t sequence;
 };
-
-/// Reserved methods from here on keep a replicated service alive. Neither an overload, the limit of deferred
-/// calls nor a drain refuses their calls, and they may use the memory that is kept for inspection.
-inline constexpr MethodId kFirstControlMethod = 0xFF10;
-constexpr bool is_control_method(MethodId method) {
-  return method >= kFirstControlMethod && method <= kLastMethodNumber;
-}
 
 /// Identifies a held call among those of one socket.
 using HeldCallId = std::uint64_t;

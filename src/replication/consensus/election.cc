@@ -109,9 +109,15 @@ std::string Election::start_recovery() {
   if (known != nullptr && known->cluster_id == stored->cluster_id &&
       get_version(*known) > get_version(*stored))
     replacement.addresses = known->addresses;
-  const auto slot = std::ranges::find(replacement.addresses, process_.self.address);
-  if (slot == replacement.addresses.end())
+  const auto lists_process = [this](const ShardRecord* record) {
+    return record != nullptr && std::ranges::count(list_addresses(*record), process_.self.address) > 0;
+  };
+  if (!lists_process(stored) && !lists_process(known))
     return fmt::format("{} is not one of the shard's addresses", process_.self.address.to_string());
+  // A member that is being replaced takes the first slot, and is moved afterwards.
+  const std::size_t slot =
+      (std::ranges::find(replacement.addresses, process_.self.address) - replacement.addresses.begin()) %
+      kReplicaCount;
   replacement.cluster_id = process_.shard.cluster_id;
   replacement.epoch = std::max(stored->epoch, process_.get_epoch()) +
                       (records_.is_store_outdated() ? kOutdatedStoreEpochGap : 1);
@@ -119,7 +125,7 @@ std::string Election::start_recovery() {
   replacement.is_commit_final = false;
   replacement.store_id = records_.get_store_id();
   replacement.members = replacement.next_members = {};
-  replacement.members[slot - replacement.addresses.begin()] = process_.self;
+  replacement.members[slot] = process_.self;
   recovery_ = {*stored, replacement, process_.now + 20 * process_.options.election_timeout};
   records_.request_swap(*stored, replacement);
   return {};

@@ -187,6 +187,18 @@ TEST_F(ShardRecoveryTest, RecoveryOfARestoredStoreKeepsTheNewAddresses) {
   expect_convergence();
 }
 
+TEST_F(ShardRecoveryTest, MemberThatIsBeingReplacedCanRecoverTheShard) {
+  start_shard();
+  shard->set_addresses({get_node_address(kA), get_node_address(kD), get_node_address(kC)});
+  run_for(seconds(2));
+  restart_process(kA);
+  restart_process(kC);
+  shard->start_process(kD);
+  run_for(seconds(1));
+  EXPECT_EQ(get_consensus(kB).request_recovery(), "");
+  expect_convergence();
+}
+
 TEST_F(ShardRecoveryTest, SlowColdStartIsNotInterruptedByAnother) {
   options.has_disks = true;
   start_shard();

@@ -294,5 +294,15 @@ TEST_F(ShardedTest, RefusalOfTheApplicationIsReportedAtOnce) {
   EXPECT_LT(simulation_.get_time() - start_time, 5ms);
 }
 
+TEST_F(ShardedTest, CallsThatFillTheEndpointsQueueDoNotBlockTheSearchForTheirPrimary) {
+  start_cluster();
+  for (const Limits& limits : {Limits{.max_queued_calls = 1}, Limits{.max_queued_bytes = 1}}) {
+    Node& client = simulation_.add_client({.limits = limits});
+    const ShardedSession session(client.get_endpoint(), get_machines().get_seeds(), kBankService,
+                                 {.shard_count = 1});
+    expect_success(submit_command(session.get_shard(0)));
+  }
+}
+
 }  // namespace
 }  // namespace crpc::replication::test
