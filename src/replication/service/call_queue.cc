@@ -14,7 +14,7 @@ constexpr std::size_t kFullBatchBytes = std::size_t{32} << 10;
 constexpr int kBacklogFactor = 4;
 constexpr std::size_t kMaxFreeBatches = 64;
 constexpr std::size_t kExpectedResultBytes = 16;
-constexpr std::size_t kMaxPrefetchedBytes = 1024;
+constexpr std::size_t kMaxPrefetchedBufferBytes = 1024;
 /// The rest of the ring is for the reserved methods, which overload must not shed.
 constexpr std::uint64_t kMaxOperationBatches = BatchRing::kCapacity / 2;
 
@@ -229,7 +229,7 @@ inline void CallQueue::SocketBatch::prefetch_shared_lines() const {
   crpc::detail::prefetch_for_write(static_cast<const CallBatch*>(this), sizeof(CallBatch));
   for (const ByteView bytes : submitted_views) {
     crpc::detail::prefetch_for_write(
-        bytes.data(), std::min(bytes.size() + crpc::detail::kCacheLineBytes, kMaxPrefetchedBytes));
+        bytes.data(), std::min(bytes.size() + crpc::detail::kCacheLineBytes, kMaxPrefetchedBufferBytes));
   }
 }
 
