@@ -2,16 +2,16 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "simulation/replication/bank_cluster.h"
+#include "wire/datagram.h"
 
 namespace crpc::replication::test {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// Clients connect to the backups within 0.8 s of their first call.
-constexpr Duration kWarmUp = 1500ms;
 constexpr Duration kObservationInterval = 1ms;
 
 class ZoneFailure {
@@ -19,6 +19,7 @@ class ZoneFailure {
   explicit ZoneFailure(const ZoneOptions& options)
       : options_(options), simulation_({.seed = options.seed, .isolated_endpoints = true}) {
     simulation_.set_default_link({.latency = options.latency, .faults = {.loss = options.loss}});
+    if (options.cpu_per_key_exchange > Duration::zero()) charge_key_exchanges();
   }
 
   ZoneReport run_scenario() {
@@ -33,7 +34,7 @@ class ZoneFailure {
                            .mean_burst_interval = std::chrono::duration_cast<Duration>(call_interval),
                            .max_burst_size = 1,
                            .timeout = options_.store_outage + 1s});
-    simulation_.run_for(kWarmUp);
+    simulation_.run_for(options_.warm_up);
     const std::vector<ShardRecord> initial_records = machines_.get_records();
     const TimePoint fault_time = simulation_.get_time();
     crash_zone(initial_records);
@@ -55,6 +56,23 @@ class ZoneFailure {
   }
 
  private:
+  void charge_key_exchanges() {
+    std::map<Address, crpc::testing::Node*> nodes;
+    for (std::size_t index = 0; index < options_.shard_count * kReplicaCount; ++index) {
+      crpc::testing::Node& node =
+          machines_.get_machine(index / kReplicaCount, index % kReplicaCount).get_node();
+      nodes[node.get_address()] = &node;
+    }
+    simulation_.set_send_filter([this, nodes](const crpc::testing::Datagram& datagram) {
+      const auto* welcome = crpc::detail::read_layout<crpc::detail::Welcome>(datagram.bytes);
+      // A repeated WELCOME needs no further exchange.
+      if (welcome != nullptr && welcome->header.type == crpc::detail::DatagramType::kWelcome &&
+          nodes.contains(datagram.source) && connection_ids_.insert(welcome->connection_id).second)
+        nodes.at(datagram.source)->consume_cpu_time(options_.cpu_per_key_exchange, 0);
+      return crpc::testing::Verdict::kForward;
+    });
+  }
+
   crpc::testing::Node& get_zone_node(std::uint32_t shard_index) {
     return machines_.get_machine(shard_index, shard_index % kReplicaCount).get_node();
   }
@@ -122,8 +140,13 @@ class ZoneFailure {
   }
 
   const ZoneOptions options_;
+  std::set<std::uint64_t> connection_ids_;
   crpc::testing::Simulation simulation_;
-  BankCluster cluster_{simulation_, {.shard_count = options_.shard_count, .seed = options_.seed}};
+  BankCluster cluster_{simulation_,
+                       {.shard_count = options_.shard_count,
+                        .seed = options_.seed,
+                        .hardware = {.cpu_per_datagram = options_.cpu_per_datagram,
+                                     .cpu_per_sent_datagram = options_.cpu_per_datagram}}};
   testing::SimulatedCluster& machines_ = cluster_.get_machines();
   ZoneReport report_;
 };

@@ -17,6 +17,11 @@ struct ZoneOptions {
   double loss = 0.01;
   /// Between any two machines, one way.
   Duration latency = std::chrono::microseconds(500);
+  /// The CPU time of a replica, which has one server thread. Clients take no time.
+  Duration cpu_per_datagram{};
+  Duration cpu_per_key_exchange{};
+  /// The load before the fault. Clients connect to the backups within 0.8 s of their first call.
+  Duration warm_up = std::chrono::milliseconds(1500);
   /// From the fault until the store answers again, as while etcd elects a leader.
   Duration store_outage = std::chrono::milliseconds(160);
   Duration zone_outage = std::chrono::seconds(1);

@@ -62,7 +62,7 @@ int main(int argc, char** argv) {
       duration = std::chrono::duration_cast<crpc::Duration>(Milliseconds(value));
     };
     app.add_option_function<double>(name, set_duration, text)
-        ->check(CLI::Range(0.0, 10'000.0))
+        ->check(CLI::Range(0.0, 60'000.0))
         ->default_str(fmt::format("{}", Milliseconds(duration).count()));
   };
   app.add_option("--shards", options.shard_count, "Shards of three replicas")->check(CLI::Range(1, 1000));
@@ -73,6 +73,9 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.seed, "Seeds the calls, the losses and the store's delays");
   app.add_option("--loss", options.loss, "Loss probability per datagram")->check(CLI::Range(0.0, 0.5));
   add_duration("--latency-ms", options.latency, "One-way delay between machines");
+  add_duration("--datagram-ms", options.cpu_per_datagram, "A replica's CPU time to send or receive one");
+  add_duration("--key-exchange-ms", options.cpu_per_key_exchange, "A replica's CPU time for one");
+  add_duration("--warm-up-ms", options.warm_up, "The load before the fault");
   add_duration("--store-outage-ms", options.store_outage, "The store answers nothing for this long");
   add_duration("--zone-outage-ms", options.zone_outage, "The replicas restart after this long");
   CLI11_PARSE(app, argc, argv);
