@@ -20,4 +20,4 @@ primary then reported that reason, and did not count as an overload. The simulat
 
 **Fix.** Another replica's reason counts only while the primary is silent.
 
-**Test.** `OverloadAfterATakeoverIsNotReportedWithTheOldPrimarysReason`, in which 13 of 300 calls were `unavailable`.
+**Test.** `OverloadAfterATakeoverIsNotReportedWithTheOldPrimarysReason`.

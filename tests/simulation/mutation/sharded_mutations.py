@@ -22,7 +22,7 @@ SHARDED_MUTATIONS = [
                                 "retained_calls_.has_unresolved_calls(id)", "false"),
     expect_session_test_failure("no-stall-detection", "CommittedCallGetsItsResultFromTheNewPrimary",
                                 "submit_time <= now - min_age", "false"),
-    expect_session_test_failure("old-call-is-a-stall", "SlowPrimaryThatAnswersCausesNoWatch",
+    expect_session_test_failure("old-call-is-a-stall", "OldBacklogThatProgressesCausesNoWatch",
                                 "submit_time == previous_time", "true"),
     expect_session_test_failure("any-replica-gives-reason",
                                 "OverloadAfterATakeoverIsNotReportedWithTheOldPrimarysReason",

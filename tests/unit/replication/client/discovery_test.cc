@@ -265,6 +265,22 @@ TEST_F(ShardedTest, SlowPrimaryThatAnswersCausesNoWatch) {
   EXPECT_EQ(statistics.calls_submitted - workload.get_calls().size(), other_count);
 }
 
+TEST_F(ShardedTest, OldBacklogThatProgressesCausesNoWatch) {
+  simulation_.set_default_link({.latency = 1ms});
+  start_cluster();
+  const Session session = open_session({.session = {.slot_count = 1}}).get_shard(0);
+  for (int count = 0; count < 700; ++count) {
+    submit_command(session, {.timeout = 20s});
+    simulation_.run_for(10us);
+  }
+  simulation_.run_for(1200ms);
+  const Statistics& statistics = client_.get_endpoint().get_statistics();
+  const std::uint64_t submitted_count = statistics.calls_submitted;
+  simulation_.run_for(1s);
+  EXPECT_FALSE(calls_.back().result);
+  EXPECT_EQ(statistics.calls_submitted, submitted_count);
+}
+
 TEST_F(ShardedTest, CallAfterTheServerHasForgottenTheIdleConnectionSucceeds) {
   start_cluster({.replica = {.server = {.tuning = {.idle_timeout = 1s}}, .resolution_timeout = 1s}});
   const Session session = connect_shard();

@@ -124,9 +124,10 @@ TEST_F(ShardedTest, OverloadAfterATakeoverIsNotReportedWithTheOldPrimarysReason)
   expect_success(submit_command(session));
   for (std::size_t index = 0; index < kReplicaCount; ++index)
     get_machines().get_machine(0, index).set_disk_delay(100ms);
-  for (int count = 0; count < 300; ++count) {
-    submit_command(session, {.timeout = 300ms});
-    simulation_.run_for(5ms);
+  for (int count = 0; count < 600; ++count) {
+    // A client watches for a takeover once a call that the primary holds is a second old.
+    submit_command(session, {.timeout = 3s});
+    simulation_.run_for(15ms);
   }
   std::map<std::string, int> status_counts;
   for (const TrackedCall& call : calls_)
