@@ -28,9 +28,11 @@ Each shard ran 38,400 calls, 8 at a time on each connection, with a timeout of 2
 The remaining failures were at two or three client machines whose core was full.
 
 **Cost.** A client that starts with an outdated map, while many of its primaries are dead, looks for their successors 10 ms later per dead primary. One whose replicas have all
-moved finds them up to 1 s later.
+moved finds them up to 1 s later. The gap of `bench/run takeover/kill takeover/no-output` at 2.4M calls/s did not change: 76 to 82 ms before and 74 to 80 ms after, in four
+alternating runs of each.
 
 **Not kept.** A later and rarer refresh of the addresses, 75 ms per shard, gained nothing. A delay that doubled after each needless watch was tried only on one-core machines, where every variant collapsed.
 It would also lengthen the next real gap.
 
-**Tests.** `WatchTest` in `sharded_test`: three of its four cases failed before the fix, and the fourth bounds the cost.
+**Tests.** `WatchTest` in `sharded_test`: three cases failed before the fix, and one bounds the cost. Rule 1 hid the seeded bug `old-call-is-a-stall` from its test, so
+`OldCallsThatKeepFinishingCauseNoWatch` now catches it.
