@@ -35,4 +35,4 @@ alternating runs of each.
 It would also lengthen the next real gap.
 
 **Tests.** `WatchTest` in `sharded_test`: three cases failed before the fix, and one bounds the cost. Rule 1 hid the seeded bug `old-call-is-a-stall` from its test, so
-`OldCallsThatKeepFinishingCauseNoWatch` now catches it.
+`OldBacklogThatProgressesCausesNoWatch` now catches it.

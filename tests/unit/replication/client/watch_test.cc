@@ -27,24 +27,6 @@ TEST_F(WatchTest, SparseCallsToSlowPrimaryCauseNoWatch) {
   EXPECT_EQ(count_submitted_calls() - earlier_count, kCallCount);
 }
 
-TEST_F(WatchTest, OldCallsThatKeepFinishingCauseNoWatch) {
-  start_cluster();
-  const Session session = open_session({.session = {.slot_count = 1000}}).get_shard(0);
-  expect_success(submit_command(session));
-  simulation_.set_link(get_primary(), client_, {.latency = 1100ms});
-  const auto count_own_calls_during = [&](Duration duration) {
-    const std::uint64_t earlier_count = count_submitted_calls() - calls_.size();
-    for (const TimePoint end = simulation_.get_time() + duration; simulation_.get_time() < end;) {
-      submit_command(session, {.timeout = 60s});
-      simulation_.run_for(4ms);
-    }
-    return count_submitted_calls() - calls_.size() - earlier_count;
-  };
-  count_own_calls_during(20s);
-  // One refresh of the addresses asks both backups.
-  EXPECT_LE(count_own_calls_during(2s), 2U);
-}
-
 TEST_F(WatchTest, SimultaneousConnectionsToSlowShardsCauseNoWatch) {
   constexpr std::uint32_t kShardCount = 12;
   simulation_.set_default_link({.latency = 8ms});
