@@ -67,7 +67,7 @@ change finish without telling them anything.
 [Moves](../docs/agreement.md#moves) has the rule. A rollback to the joint record is safe, because a takeover from it also seals the next members. A rollback to an earlier record meets a member that knows a higher epoch. The epoch
 rises by two, since a late swap of a takeover can add one to the earlier record. A primary that has tried to cancel a move does not finish it in the same epoch, because that swap too could land after a rollback.
 
-It has two costs. A move now has the gap of a handover. And a primary that has lost both backups' machines needs `crpc shard recover` to continue at new addresses; before, it did so by itself. That cannot stay automatic: the
+It has two costs. A move now has the gap of a handover: 2.0 against 2.2 ms in one simulated run of each, at 1% loss. And a primary that has lost both backups' machines needs `crpc shard recover` to continue at new addresses; before, it did so by itself. That cannot stay automatic: the
 backups may only be cut off, and then they are an ignorant majority. The recovery loses nothing, and makes the remaining risk the operator's decision.
 
 The simulator's new phase finds the old rule's loss at seed 394. In my first version a member whose address had left the record could not be replaced there, which left 1 of 30,000 seeds without a majority.

@@ -111,6 +111,26 @@ TEST_P(TakeoverTest, ClientsNeedAboutOneHandshakeEach) {
   EXPECT_LE(count_handshakes() - earlier_count, is_reachable ? 8U : 5U);
 }
 
+TEST_F(ShardedTest, MoveOfABackupLeavesTheGapOfAHandover) {
+  simulation_.set_default_link({.latency = 100us, .faults = {.loss = 0.01}});
+  start_cluster();
+  BankWorkload workload(simulation_, get_machines().get_seeds(), kBankService, 1,
+                        {.client_count = 8, .sessions_per_client = 20, .mean_burst_interval = 2ms});
+  simulation_.run_for(100ms);
+  get_machines().replace_machine(0, 2);
+  simulation_.run_for(1500ms);
+  workload.stop_submitting();
+  ASSERT_TRUE(simulation_.run_until([&] { return workload.is_settled(); }));
+
+  EXPECT_EQ(get_machines().find_primary()->find_replica()->get_status().epoch, 3U);
+  EXPECT_THAT(check_history(workload.get_calls(), cluster_->get_commands()), IsEmpty());
+  for (const CallRecord& call : workload.get_calls())
+    ASSERT_EQ(call.completions.at(0).status, Status::kOk) << call.completions[0].error_message;
+  const Duration gap = find_longest_gap(workload.get_calls(), 0);
+  RecordProperty("gap_us", static_cast<int>(gap / 1us));
+  EXPECT_LE(gap / 1us, 20'000);
+}
+
 TEST_F(ShardedTest, OverloadAfterATakeoverIsNotReportedWithTheOldPrimarysReason) {
   start_cluster({.replica = {.data_directory = "data"}});
   const Session session = open_session({.session = {.slot_count = 1}}).get_shard(0);
