@@ -1,5 +1,5 @@
 // A closed loop of generated stubs into a shard of three replicas in one process. It compares a state machine
-// that takes whole Protocol Buffers messages with one that has Prepare and Respond.
+// that takes whole Protocol Buffers messages with one that has Prepare and Respond, and with untyped calls.
 #include <crpc/crpc.h>
 #include <crpc/replication/replica.h>
 #include <crpc/replication/sharded_session.h>
@@ -8,6 +8,7 @@
 #include <deque>
 #include <latch>
 #include <numeric>
+#include <optional>
 #include <thread>
 
 #include "account.crpc.h"
@@ -19,27 +20,36 @@ namespace {
 
 namespace replication = crpc::replication;
 
-enum class Style { kCompact, kStubs };
+enum class Style { kCompact, kStubs, kBytes };
 
 struct Settings {
   std::vector<int> cpus = ledger::list_allowed_cpus();
   crpc::Duration duration = std::chrono::seconds(1);
   Style style = Style::kCompact;
   std::size_t primary_thread_count = 2;
+  std::size_t backup_thread_count = 1;
   std::size_t client_thread_count = 1;
   std::size_t attachment_bytes = 0;
+  std::uint32_t calls_per_connection = 128;
 };
 
 constexpr const char* kService = "accounts";
 constexpr crpc::Tuning kTuning{.mtu = 1500};
 constexpr std::uint32_t kAccountCount = 100'000;
 constexpr std::uint32_t kConnectionsPerThread = 4;
-constexpr std::uint32_t kCallsPerConnection = 128;
 
 struct CompactDebit {
   std::uint64_t sequence;
   std::uint32_t account;
   std::int32_t cents;
+};
+
+/// Its request is a CompactDebit and the attachment.
+constexpr crpc::MethodId kDebitBytesMethod = 1;
+
+struct CompactReceipt {
+  std::uint64_t sequence;
+  std::int64_t balance;
 };
 
 Receipt make_receipt(std::uint64_t sequence, std::int64_t balance, const std::string& attachment) {
@@ -55,6 +65,7 @@ class Accounts final : public replication::StateMachine {
   Accounts(Style style, const std::string& attachment, const replication::ReplicaOptions& options)
       : style_(style), attachment_(attachment), replica_(*this, options) {
     style == Style::kStubs ? AccountService::register_methods(replica_, *this) : register_compact_method();
+    replica_.register_command(kDebitBytesMethod);
     replica_.start();
   }
 
@@ -88,8 +99,14 @@ class Accounts final : public replication::StateMachine {
       AccountService::dispatch_operation(command, *this);
       return;
     }
-    const auto debit = command.decode_input<CompactDebit>();
-    command.encode_result(balances_.at(debit.account) -= debit.cents);
+    const crpc::ByteView input = command.get_input();
+    const std::size_t debit_bytes = std::min(input.size(), sizeof(CompactDebit));
+    const auto debit = replication::decode_message<CompactDebit>(input.first(debit_bytes));
+    if (style_ == Style::kBytes && crpc::as_text(input.subspan(debit_bytes)) != attachment_)
+      return command.decline("the attachment is wrong");
+    const std::int64_t balance = balances_.at(debit.account) -= debit.cents;
+    style_ == Style::kBytes ? command.encode_result(CompactReceipt{debit.sequence, balance})
+                            : command.encode_result(balance);
   }
   void run_query(replication::Operation& query) const override { query.decline("the service has no query"); }
   void write_snapshot(replication::SnapshotWriter& writer) const override {
@@ -108,15 +125,33 @@ class Accounts final : public replication::StateMachine {
 /// The calls of one client thread. Each debits one cent.
 struct alignas(64) Caller {
   void call_debit(const AccountClient& stub) {
-    request.set_sequence(request.sequence() + 1);
-    request.set_account(static_cast<std::uint32_t>(request.sequence() * 7919 % kAccountCount));
+    advance_request();
     stub.debit_account(
         request, {}, [this, &stub, sequence = request.sequence()](const crpc::TypedResult<Receipt>& result) {
           ++(!result.is_ok()                               ? error_count
              : is_correct(result.get_response(), sequence) ? verified_count
                                                            : wrong_count);
-          is_stopping ? active_calls.count_down() : call_debit(stub);
+          is_stopping ? active_calls->count_down() : call_debit(stub);
         });
+  }
+  void call_debit(const crpc::Session& session) {
+    advance_request();
+    const CompactDebit debit{request.sequence(), request.account(), 1};
+    std::memcpy(request_bytes.data(), &debit, sizeof(debit));
+    session.call(kDebitBytesMethod, crpc::as_bytes(request_bytes), {},
+                 [this, &session, sequence = debit.sequence](const crpc::CallResult& result) {
+                   CompactReceipt receipt{};
+                   const bool is_receipt =
+                       crpc::Codec<CompactReceipt>::decode_message(result.response(), receipt);
+                   ++(!result.is_ok()                                                     ? error_count
+                      : is_receipt && receipt.sequence == sequence && receipt.balance < 0 ? verified_count
+                                                                                          : wrong_count);
+                   is_stopping ? active_calls->count_down() : call_debit(session);
+                 });
+  }
+  void advance_request() {
+    request.set_sequence(request.sequence() + 1);
+    request.set_account(static_cast<std::uint32_t>(request.sequence() * 7919 % kAccountCount));
   }
   bool is_correct(const Receipt& receipt, std::uint64_t sequence) const {
     return receipt.sequence() == sequence && receipt.balance() < 0 &&
@@ -124,12 +159,14 @@ struct alignas(64) Caller {
   }
 
   std::deque<AccountClient> stubs;
+  std::deque<crpc::Session> sessions;
   Debit request;
+  std::string request_bytes;
   crpc::Counter verified_count;
   crpc::Counter error_count;
   crpc::Counter wrong_count;
   std::atomic<bool> is_stopping{false};
-  std::latch active_calls{std::ptrdiff_t{kConnectionsPerThread} * kCallsPerConnection};
+  std::optional<std::latch> active_calls;
 };
 
 /// Returns the next `count` CPUs. With too few, threads share them.
@@ -163,7 +200,8 @@ bool run_benchmark(const Settings& settings, const std::string& store_directory)
   std::size_t cpu_index = 0;
   std::deque<Accounts> replicas;
   for (const crpc::Address& address : addresses) {
-    const std::size_t thread_count = replicas.empty() ? settings.primary_thread_count : 1;
+    const std::size_t thread_count =
+        replicas.empty() ? settings.primary_thread_count : settings.backup_thread_count;
     const crpc::ServerOptions server{.listen = address.to_string(),
                                      .thread_count = thread_count,
                                      .credentials = key,
@@ -182,14 +220,19 @@ bool run_benchmark(const Settings& settings, const std::string& store_directory)
                        .tuning = kTuning});
   client.run_on_endpoints([&](crpc::Endpoint& endpoint, std::size_t thread_index) {
     Caller& caller = callers[thread_index];
+    caller.active_calls.emplace(std::ptrdiff_t{kConnectionsPerThread} * settings.calls_per_connection);
     caller.request.set_cents(1);
     caller.request.set_attachment(attachment);
+    caller.request_bytes = std::string(sizeof(CompactDebit), 0) + attachment;
     for (std::uint32_t index = 0; index < kConnectionsPerThread; ++index) {
       const replication::ShardedSession session(
           endpoint, crpc::ServerName({addresses.begin(), addresses.end()}), kService,
-          {.session = {.slot_count = kCallsPerConnection, .connection_index = index}, .shard_count = 1});
+          {.session = {.slot_count = settings.calls_per_connection, .connection_index = index},
+           .shard_count = 1});
       const AccountClient& stub = caller.stubs.emplace_back(session.get_shard(0));
-      for (std::uint32_t count = 0; count < kCallsPerConnection; ++count) caller.call_debit(stub);
+      const crpc::Session& untyped_session = caller.sessions.emplace_back(session.get_shard(0));
+      for (std::uint32_t count = 0; count < settings.calls_per_connection; ++count)
+        settings.style == Style::kBytes ? caller.call_debit(untyped_session) : caller.call_debit(stub);
     }
   });
   const auto sum_counts = [&](crpc::Counter Caller::*counter) {
@@ -204,7 +247,7 @@ bool run_benchmark(const Settings& settings, const std::string& store_directory)
   const auto [start_time, start_count] = sample_after(settings.duration / 5);
   const auto [end_time, end_count] = sample_after(settings.duration);
   for (Caller& caller : callers) caller.is_stopping = true;
-  for (Caller& caller : callers) caller.active_calls.wait();
+  for (Caller& caller : callers) caller.active_calls->wait();
 
   if (const std::uint64_t count = sum_counts(&Caller::wrong_count); count > 0)
     throw crpc::Error(fmt::format("{} responses were wrong", count));
@@ -233,13 +276,18 @@ int main(int argc, char** argv) try {
   ledger::add_parsed_flag(app, "--cpus", settings.cpus, ledger::parse_cpu_list,
                           "CPUs of the primary's threads, of the two backups and of the client's threads");
   ledger::add_duration_flag<std::ratio<1>>(app, "--seconds", settings.duration, 0.01, 3600, "Measured time");
-  ledger::add_enum_flag(
-      app, "--style", settings.style, {{"compact", Style::kCompact}, {"stubs", Style::kStubs}},
-      "Prepare and Respond with commands of 16 bytes, or generated stubs on the log thread");
+  ledger::add_enum_flag(app, "--style", settings.style,
+                        {{"compact", Style::kCompact}, {"stubs", Style::kStubs}, {"bytes", Style::kBytes}},
+                        "Prepare and Respond with commands of 16 bytes, generated stubs on the log thread, "
+                        "or untyped commands with results of 16 bytes");
   ledger::add_number_flag(app, "--attachment-bytes", settings.attachment_bytes, 0, 1 << 20,
-                          "Attachment of each request and response");
+                          "Attachment of each request, and of each response of a stub");
+  ledger::add_number_flag(app, "--depth", settings.calls_per_connection, 1, 1024,
+                          "Outstanding calls on each of the 4 connections of a client thread");
   ledger::add_number_flag(app, "--primary-threads", settings.primary_thread_count, 2, 256,
                           "Threads of the primary, with its log thread");
+  ledger::add_number_flag(app, "--backup-threads", settings.backup_thread_count, 1, 256,
+                          "Threads of each backup. With 1, its two threads share a CPU");
   ledger::add_number_flag(app, "--client-threads", settings.client_thread_count, 1, 256,
                           "Threads of the Client");
   CLI11_PARSE(app, argc, argv);
