@@ -21,6 +21,8 @@ inline constexpr std::size_t kMaxEntryBytesInFlight = std::size_t{8} << 20;
 inline constexpr std::size_t kMaxEntryBytes = std::size_t{8} << 20;
 inline constexpr std::size_t kSnapshotWindowChunks = 4;
 inline constexpr std::size_t kMaxSnapshotChunkBytes = std::size_t{1} << 20;
+/// The bytes of a message that precede its chunk.
+inline constexpr std::size_t kChunkHeaderBytes = 169;
 
 /// The host's name for a received request. Any value but the maximum.
 using RequestToken = std::uint64_t;
@@ -30,6 +32,9 @@ struct SnapshotChunk {
   /// At most kMaxSnapshotChunkBytes, and possibly empty. A sink may get other boundaries than the source's.
   SharedBytes data;
   bool is_last = false;
+  /// Set by a source whose `data.storage` starts with kChunkHeaderBytes unused bytes, which `data.bytes`
+  /// follow. The chunk is then sent without a copy.
+  bool has_header_space = false;
 };
 
 /// Serializes the state, usually on another thread. Destroying it early aborts that. No entry is applied

@@ -175,7 +175,8 @@ struct Message {
 };
 
 Buffer encode_message(const Message& message);
-/// For an AppendRequest whose only entry is already in `buffer`, after kEntryHeaderBytes.
+/// For an AppendRequest whose only entry is already in `buffer`, after kEntryHeaderBytes, or a ChunkRequest
+/// whose chunk is, after kChunkHeaderBytes.
 void encode_in_place(const Message& message, const Buffer& buffer);
 /// Returns nothing if `buffer` is malformed. Entries and chunks refer to `buffer`.
 std::optional<Message> decode_message(const Buffer& buffer);

@@ -61,9 +61,22 @@ void SnapshotSender::poll() {
     if (chunk->is_last) transfer.source.reset();
     snapshot_bytes_ += chunk->data.bytes.size();
     process_.counters.snapshot_bytes_sent += chunk->data.bytes.size();
-    send_chunk(transfer.get_sent_count(), chunk);
+    send_new_chunk(*chunk);
     transfer.chunks.push_back(std::move(*chunk));
   }
+}
+
+// Copying a chunk would delay the commits that wait for this thread. A repetition copies it, because the host
+// may still read the first message.
+void SnapshotSender::send_new_chunk(const SnapshotChunk& chunk) {
+  const Address& recipient = transfer_->order.recipient.address;
+  if (!chunk.has_header_space || recipient == process_.self.address)
+    return send_chunk(transfer_->get_sent_count(), chunk);
+  const Buffer message = chunk.data.storage.share_range(0, kChunkHeaderBytes + chunk.data.bytes.size());
+  encode_in_place(process_.create_message(ChunkRequest{transfer_->order, transfer_->position,
+                                                       transfer_->get_sent_count(), chunk}),
+                  message);
+  process_.host.send_request(recipient, Lane::kSnapshot, message);
 }
 
 void SnapshotSender::send_chunk(std::uint64_t chunk_index, std::optional<SnapshotChunk> chunk) {

@@ -40,6 +40,7 @@ class SnapshotSender {
     std::uint64_t get_sent_count() const { return received_count + chunks.size(); }
   };
 
+  void send_new_chunk(const SnapshotChunk& chunk);
   void send_chunk(std::uint64_t chunk_index, std::optional<SnapshotChunk> chunk);
 
   ProcessState& process_;

@@ -15,6 +15,10 @@ constexpr Duration kGatherDelayPerExchange = std::chrono::microseconds(20);
 constexpr std::size_t kFullEntryBytes = std::size_t{64} << 10;
 /// With fewer uncommitted bytes, the time of a commit is a round trip or a sync, and no backlog.
 constexpr std::size_t kMaxUncountedBytes = 2 * kFullEntryBytes;
+/// Sending a command of this size to two backups takes about as long as receiving and answering its call.
+constexpr std::size_t kLargeCommandBytes = 128;
+/// More than the resolutions of a takeover, which must not wait for new connections between the replicas.
+constexpr std::size_t kLargeCommandLoadBytes = std::size_t{1} << 20;
 /// The processor prefetches the rest of a long batch by itself.
 constexpr std::size_t kMaxPrefetchedBytes = 2048;
 constexpr std::size_t kMaxRetainedResultBytes = 4 * kFullEntryBytes;
@@ -44,7 +48,7 @@ void CommandPipeline::stop_serving() {
   serving_.set_period(kNotServing);
   serving_.set_backlog({});
   groups_.clear();
-  call_count_ = record_bytes_ = 0;
+  call_count_ = record_bytes_ = large_command_bytes_ = 0;
   abandon_batches(BatchOutcome::kUndecided);
 }
 
@@ -54,6 +58,10 @@ void CommandPipeline::refuse_batches() {
     take_batches();
     abandon_batches(BatchOutcome::kRefused);
   }
+}
+
+bool CommandPipeline::has_large_command_load() const {
+  return groups_.size() > 1 && large_command_bytes_ >= kLargeCommandLoadBytes;
 }
 
 void CommandPipeline::publish_backlog(TimePoint now) {
@@ -134,6 +142,8 @@ void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   }
   call_count_ += call_count;
   record_bytes_ += record_bytes;
+  large_command_bytes_ = std::min(large_command_bytes_ + record_bytes, 2 * kLargeCommandLoadBytes);
+  large_command_bytes_ -= std::min(large_command_bytes_, call_count * kLargeCommandBytes);
   Group& group = groups_.emplace_back(Group{.batch_count = batch_count,
                                             .call_count = call_count,
                                             .gather_time = now,

@@ -48,6 +48,8 @@ class CommandPipeline {
   bool apply_entries(TimePoint now);
   /// Passes the waiting batches to consensus if they are due.
   void gather_batches(TimePoint now, LogTime wall_time);
+  /// True if several entries are in flight, and the recent commands cost more to send than to apply.
+  bool has_large_command_load() const;
   /// Lets the sockets refuse the calls that would be late.
   void publish_backlog(TimePoint now);
   /// Returns when gather_batches has work without a further event.
@@ -124,6 +126,8 @@ class CommandPipeline {
   TimePoint busy_gather_time_;
   TimePoint idle_gather_time_;
   bool was_group_full_ = false;
+  /// A leaky bucket, which commands fill, and which each call drains by kLargeCommandBytes.
+  std::size_t large_command_bytes_ = 0;
   ApplySpeed speed_;
   /// The last reading of the clock in apply_entries.
   TimePoint time_;

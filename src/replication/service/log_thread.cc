@@ -13,6 +13,10 @@ namespace crpc::replication::detail {
 namespace {
 
 constexpr Duration kFinalCommitTimeout = std::chrono::seconds(2);
+/// Sending a smaller message costs the log thread little more than passing it to a server thread.
+constexpr std::size_t kMinOffloadedBytes = std::size_t{8} << 10;
+/// An entry has about one command in this many bytes.
+constexpr std::size_t kEntryBytesPerCommand = 32;
 
 std::span<const int> list_server_cpus(const ServerOptions& options, const Server& server) {
   return std::span(options.cpus).first(std::min(options.cpus.size(), server.get_thread_count()));
@@ -23,6 +27,7 @@ std::span<const int> list_server_cpus(const ServerOptions& options, const Server
 LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
                      const ShardAssignment& assignment, ReplicaHost& host)
     : options_(options),
+      address_(assignment.address),
       service_(options.server.service_name),
       shard_index_(assignment.record.shard_index),
       shard_service_name_(make_shard_service_name(service_, shard_index_, assignment.record.shard_count)),
@@ -43,7 +48,11 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
           [this](const std::string& reason) {
             write_log(LogLevel::kError, "writing a snapshot failed: " + reason);
           }},
-      peers_(endpoint_, shard_service_name_, host.draw_integer(), make_warning_callback()),
+      first_message_id_(host.draw_integer()),
+      peers_(endpoint_, shard_service_name_, first_message_id_, make_warning_callback()),
+      server_sender_({host.get_server(), shard_service_name_, first_message_id_, mailbox_,
+                      [this](const Buffer& response) { handle_consensus_response(response, nullptr); },
+                      make_warning_callback()}),
       storage_(options.data_directory.empty()
                    ? nullptr
                    : host.open_storage(options.data_directory, make_wake_callback())),
@@ -285,6 +294,9 @@ void LogThread::request_leave() {
 void LogThread::handle_consensus_request(ServerCall& call, const Buffer& request) {
   if (has_failed() || !is_started_) return call.refuse(serving_.get_refusal_reason());
   probe_.record_peer_request();
+  // The source of a snapshot applies no command, but every commit waits for its acknowledgement.
+  if (snapshots_.is_state_lent && request.size() <= kMaxFragmentedBytes)
+    crpc::detail::EventLoop::get_loop(endpoint_).record_task_calls(request.size() / kEntryBytesPerCommand);
   current_peer_call_ = &call;
   consensus_->handle_request(++last_token_, request);
   if (std::exchange(current_peer_call_, nullptr) != nullptr)
@@ -301,7 +313,10 @@ void LogThread::handle_shard_map_request(ServerCall call) {
 }
 
 void LogThread::send_request(const Address& peer, Lane lane, const Buffer& request) {
-  if (lane == Lane::kSnapshot) return send_snapshot_chunk(peer, request);
+  if (lane == Lane::kSnapshot) return server_sender_.send_snapshot_chunk(peer, request);
+  if (lane == Lane::kEntries && request.size() >= kMinOffloadedBytes && pipeline_.has_large_command_load() &&
+      server_sender_.try_send_entries(peer, get_backup_index(peer), request, endpoint_.get_time()))
+    return;
   if (!can_fragment(request)) return send_to_port(peer, {}, nullptr, lane, request);
   PeerRoute& route = routes_.try_emplace(peer, options_.election_timeout).first->second;
   const TimePoint now = endpoint_.get_time();
@@ -335,17 +350,9 @@ void LogThread::send_to_port(const Address& peer, const LogPort& port, PeerRoute
   });
 }
 
-// While a replica is rebuilt, every commit waits for the log thread of the source. Its server is idle.
-void LogThread::send_snapshot_chunk(const Address& peer, const Buffer& request) {
-  host_.get_server().post_task(0, [this, peer, request](Endpoint& endpoint) {
-    // Chunks have no fragments, which alone need a message id.
-    if (!snapshot_peers_) snapshot_peers_.emplace(endpoint, shard_service_name_, 0, make_warning_callback());
-    snapshot_peers_->send_request(
-        peer, Lane::kSnapshot, kConsensusMethod, request, [this](const CallResult& result) {
-          mailbox_->post_task(
-              [this, response = result.share_response()] { handle_consensus_response(response, nullptr); });
-        });
-  });
+std::size_t LogThread::get_backup_index(const Address& peer) const {
+  const auto is_earlier_backup = [&](const Address& other) { return other != address_ && other < peer; };
+  return std::ranges::any_of(consensus_->get_record()->addresses, is_earlier_backup) ? 1 : 0;
 }
 
 void LogThread::handle_consensus_response(const Buffer& response, PeerRoute* route) {

@@ -9,6 +9,7 @@
 #include "replication/service/connection_expiry.h"
 #include "replication/service/peer_monitor.h"
 #include "replication/service/replica_host.h"
+#include "replication/service/server_thread_sender.h"
 #include "replication/service/shard_map_service.h"
 #include "replication/service/snapshot_job.h"
 #include "replication/service/status_publisher.h"
@@ -72,7 +73,8 @@ class LogThread final : private ConsensusHost {
   /// `route` is null for the main port.
   void send_to_port(const Address& peer, const LogPort& port, PeerRoute* route, Lane lane,
                     const Buffer& request);
-  void send_snapshot_chunk(const Address& peer, const Buffer& request);
+  /// Returns 0 for one backup and 1 for the other.
+  std::size_t get_backup_index(const Address& peer) const;
   void handle_consensus_response(const Buffer& response, PeerRoute* route);
   void send_response(RequestToken token, const Buffer& response) override;
   void read_record(StoreRequestId id) override;
@@ -101,6 +103,7 @@ class LogThread final : private ConsensusHost {
   bool has_failed() const { return !failure_.empty(); }
 
   const ReplicaOptions& options_;
+  const Address address_;
   const std::string service_;
   const std::uint32_t shard_index_;
   const std::string shard_service_name_;
@@ -115,11 +118,12 @@ class LogThread final : private ConsensusHost {
   ReplicatedState state_;
   ChecksumHistory checksums_;
   SnapshotContext snapshots_;
+  const std::uint64_t first_message_id_;
   PeerSessions peers_;
   /// Carries Lane::kEntries if the host has a sender thread, and belongs to that thread.
   std::optional<PeerSessions> sender_peers_;
-  /// Carries Lane::kSnapshot, and belongs to the server's first thread.
-  std::optional<PeerSessions> snapshot_peers_;
+  /// Carries Lane::kSnapshot, and Lane::kEntries under a load of large commands.
+  ServerThreadSender server_sender_;
   std::map<Address, PeerRoute> routes_;
   /// The requests whose response waits for the disk, and the one that consensus is handling.
   std::unordered_map<RequestToken, ServerCall> peer_calls_;

@@ -3,12 +3,14 @@
 // A message of the entry lane travels as several small calls, not as one transfer. Clients' small calls wait
 // for it, and congestion control makes transfers yield to any queue on their path.
 
+#include <array>
 #include <bitset>
 #include <mutex>
 #include <optional>
 #include <vector>
 
 #include "crpc/buffer.h"
+#include "crpc/detail/copy_bytes.h"
 #include "replication/service/entry_format.h"
 
 namespace crpc::replication::detail {
@@ -42,26 +44,30 @@ class FragmentAssembler {
         bytes.size() != std::min<std::size_t>(kFragmentBytes, header.message_bytes - header.offset))
       throw Error("a fragment of a message between replicas has an invalid range");
     if (bytes.size() == header.message_bytes) return Buffer::copy_from(bytes);
-    const std::scoped_lock lock(mutex_);
-    auto message = std::find_if(messages_.rbegin(), messages_.rend(), [&](const PartialMessage& other) {
+    Stripe& stripe = stripes_.at(header.message_id % stripes_.size());
+    const std::scoped_lock lock(stripe.mutex);
+    std::vector<PartialMessage>& messages = stripe.messages;
+    auto message = std::find_if(messages.rbegin(), messages.rend(), [&](const PartialMessage& other) {
       return other.id == header.message_id && other.bytes.size() == header.message_bytes;
     });
-    if (message == messages_.rend()) {
+    if (message == messages.rend()) {
       // The oldest has lost a fragment with its connection. Consensus repeats it.
-      if (messages_.size() == kMaxPartialMessages) messages_.erase(messages_.begin());
-      messages_.push_back({header.message_id, Buffer(header.message_bytes), {}});
-      message = messages_.rbegin();
+      if (messages.size() == kMaxPartialMessages) messages.erase(messages.begin());
+      messages.push_back({header.message_id, Buffer(header.message_bytes), {}});
+      message = messages.rbegin();
     }
-    std::memcpy(message->bytes.data() + header.offset, bytes.data(), bytes.size());
+    // GCC would turn a memcpy of a bounded size into `rep movsq`, which is slow for unaligned bytes.
+    crpc::detail::copy_bytes(message->bytes.data() + header.offset, bytes);
     message->received.set(header.offset / kFragmentBytes);
     if (message->received.count() * kFragmentBytes < header.message_bytes) return std::nullopt;
     Buffer complete = std::move(message->bytes);
-    messages_.erase(std::next(message).base());
+    messages.erase(std::next(message).base());
     return complete;
   }
 
  private:
-  static constexpr std::size_t kMaxPartialMessages = 1024;
+  /// Of each stripe.
+  static constexpr std::size_t kMaxPartialMessages = 256;
 
   struct PartialMessage {
     std::uint64_t id;
@@ -69,8 +75,14 @@ class FragmentAssembler {
     std::bitset<kMaxFragmentedBytes / kFragmentBytes + 1> received;
   };
 
-  std::mutex mutex_;
-  std::vector<PartialMessage> messages_;
+  struct alignas(64) Stripe {
+    std::mutex mutex;
+    std::vector<PartialMessage> messages;
+  };
+
+  /// Threads that copy different messages rarely wait for each other. The count is odd, because the ids for
+  /// one peer may have a stride of 2.
+  std::array<Stripe, 7> stripes_;
 };
 
 }  // namespace crpc::replication::detail

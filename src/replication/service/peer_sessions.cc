@@ -52,8 +52,9 @@ ByteView PeerSessions::make_fragment(const Buffer& message, std::size_t offset, 
   fragment_.truncate(0);
   fragment_.append_value(FragmentHeader{message_id_, static_cast<std::uint32_t>(message.size()),
                                         static_cast<std::uint32_t>(offset), token});
-  fragment_.append_bytes(
-      message.get_view().subspan(offset, std::min(kFragmentBytes, message.size() - offset)));
+  const ByteView bytes =
+      message.get_view().subspan(offset, std::min(kFragmentBytes, message.size() - offset));
+  crpc::detail::copy_bytes(fragment_.append_space(bytes.size()), bytes);
   return fragment_.get_view();
 }
 

@@ -12,6 +12,10 @@ constexpr std::size_t kMaxFindingBytes = std::size_t{1} << 20;
 /// StateMachine::prefetch_operation runs this far ahead. At the time of the append it was too early
 /// (journal/replicated-data-path.md).
 constexpr std::ptrdiff_t kPrefetchDistanceBytes = 512;
+/// Each operation's header locates the next one. In a record of large commands, these reads would miss the
+/// cache one after another, so its bytes are prefetched first.
+constexpr std::size_t kMinPrefetchedRecordBytes = 1024;
+constexpr std::size_t kMaxPrefetchedRecordBytes = std::size_t{32} << 10;
 
 void reject_commands(ByteView operations, std::uint32_t error_code, std::string_view message,
                      ByteBuffer& results) {
@@ -146,6 +150,10 @@ void ReplicatedState::prefetch_records(const std::byte* position) {
     const auto header = upcoming_records_.read_value<RecordHeader>();
     FieldReader body(upcoming_records_.read_bytes(header.body_bytes));
     if (header.kind != RecordKind::kCalls) continue;
+    if (header.body_bytes >= kMinPrefetchedRecordBytes) {
+      crpc::detail::prefetch_for_read(body.get_remaining_bytes().data(),
+                                      std::min<std::size_t>(header.body_bytes, kMaxPrefetchedRecordBytes));
+    }
     body.read_value<RunHeader>();
     const Connection* connection = find_connection(header.handle);
     crpc::detail::prefetch_for_write(connection, connection != nullptr ? sizeof(CompletionRecords) : 0);

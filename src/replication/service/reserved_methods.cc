@@ -41,7 +41,9 @@ bool ReservedMethods::authorize_call(ServerCall& call) const {
 void ReservedMethods::register_log_method(Endpoint& endpoint, MethodId method, const char* name,
                                           Callers callers, std::function<void(ServerCall&)> handler) {
   const auto handle_call = [this, callers, handler = std::move(handler)](ServerCall call) {
-    if (callers == Callers::kAny || authorize_call(call)) forward_call(call, handler);
+    if (callers != Callers::kAny && !authorize_call(call)) return;
+    earn_transfer_spin_time(*Endpoint::get_current(), call.request().size());
+    forward_call(call, handler);
   };
   endpoint.register_method(method, handle_call, {.name = name});
 }

@@ -29,6 +29,9 @@ ByteView SnapshotReader::read_sized_bytes() {
 namespace detail {
 namespace {
 
+/// With its header, a chunk fills a size class of the Buffers' pool.
+constexpr std::size_t kChunkDataBytes = kMaxSnapshotChunkBytes - kChunkHeaderBytes;
+
 struct SnapshotHeader {
   std::uint64_t magic = 0x70616e7363707263;  // "crpcsnap"
   std::uint64_t version = 1;
@@ -143,6 +146,7 @@ class StateSource final : public SnapshotSource, private SnapshotWriter {
 
  private:
   void write_snapshot() {
+    chunk_ = Buffer(kMaxSnapshotChunkBytes);
     write_message(SnapshotHeader());
     context_.state.write_snapshot(*this);
     write_message(extend_checksum(checksum_, get_used_bytes()));
@@ -150,20 +154,21 @@ class StateSource final : public SnapshotSource, private SnapshotWriter {
   }
   void write_bytes(ByteView bytes) override {
     while (!bytes.empty()) {
-      if (chunk_.empty()) chunk_ = Buffer(kMaxSnapshotChunkBytes);
-      const std::size_t size = std::min(bytes.size(), chunk_.size() - used_bytes_);
-      std::memcpy(chunk_.data() + used_bytes_, bytes.data(), size);
+      const std::size_t size = std::min(bytes.size(), kChunkDataBytes - used_bytes_);
+      std::memcpy(chunk_.data() + kChunkHeaderBytes + used_bytes_, bytes.data(), size);
       used_bytes_ += size;
       bytes = bytes.subspan(size);
-      if (used_bytes_ == chunk_.size()) send_chunk(false);
+      if (used_bytes_ == kChunkDataBytes) send_chunk(false);
     }
   }
-  ByteView get_used_bytes() const { return chunk_.get_view().first(used_bytes_); }
+  ByteView get_used_bytes() const { return chunk_.get_view().subspan(kChunkHeaderBytes, used_bytes_); }
   void send_chunk(bool is_last) {
     const ByteView bytes = get_used_bytes();
     checksum_ = extend_checksum(checksum_, bytes);
     context_.statistics.snapshot_bytes_written += std::exchange(used_bytes_, 0);
-    job_.push_chunk({{std::exchange(chunk_, {}), bytes}, is_last});
+    job_.push_chunk(
+        {.data = {std::exchange(chunk_, {}), bytes}, .is_last = is_last, .has_header_space = true});
+    if (!is_last) chunk_ = Buffer(kMaxSnapshotChunkBytes);
   }
 
   SnapshotContext& context_;

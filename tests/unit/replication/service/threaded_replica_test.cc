@@ -1,6 +1,7 @@
 // Replicas on real threads, sockets, a directory store and data directories.
 
 #include <filesystem>
+#include <latch>
 #include <thread>
 
 #include "unit/replication/service/shard_fixture.h"
@@ -115,6 +116,39 @@ TEST_F(ThreadedReplicaTest, CallsRunOnceAcrossAStopOfEachReplica) {
       EXPECT_GT(item_count, 0);
     }
   });
+}
+
+TEST_F(ThreadedReplicaTest, ConcurrentLargeCommandsReachEveryReplicaIntact) {
+  constexpr std::size_t kCommandCount = 400;
+  thread_count_ = 5;
+  for (std::size_t index = 0; index < kReplicaCount; ++index) start_replica(index);
+  for (std::size_t index = 0; index < kReplicaCount; ++index) wait_until_ready(index);
+  std::vector<std::string> commands;
+  for (std::size_t index = 0; index < kCommandCount; ++index)
+    commands.push_back(std::to_string(index) +
+                       std::string(index % 50 == 0 ? 200'000 : 20'000, static_cast<char>('a' + index % 26)));
+  std::latch completions(kCommandCount);
+  Client client({.credentials = key_});
+  const Session session =
+      ShardedSession(client, ServerName({addresses_.begin(), addresses_.end()}), "list").get_shard(0);
+  for (const std::string& command : commands) {
+    session.call(kAppendMethod, as_bytes(command), {.timeout = 60s}, [&](const CallResult& result) {
+      EXPECT_TRUE(result.is_ok()) << describe_result(result);
+      completions.count_down();
+    });
+  }
+  completions.wait();
+  std::ranges::sort(commands);
+  for (const auto& application : replicas_) {
+    std::vector<std::string> items;
+    for (const auto deadline = std::chrono::steady_clock::now() + 60s; items.size() < kCommandCount;) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      std::this_thread::sleep_for(10ms);
+      application->replica.run_on_log_thread([&] { items = application->machine.items; });
+    }
+    std::ranges::sort(items);
+    EXPECT_TRUE(items == commands);
+  }
 }
 
 TEST_F(ThreadedReplicaTest, CallsRunOnceAcrossARollingRestart) {
