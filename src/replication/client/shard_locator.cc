@@ -55,21 +55,30 @@ void ShardLocator::set_connecting(bool is_connecting) {
     *directory_->connecting_count += is_connecting ? 1 : -1;
 }
 
-void ShardLocator::watch_shard(TimePoint stall_time, TimePoint now) {
+TimePoint ShardLocator::watch_shard(TimePoint stall_time, TimePoint now) {
   if (is_connecting_ && location_ &&
       now < stall_time + (*directory_->connecting_count - 1) * kWatchDelayPerConnectingShard)
-    return;
-  if (now >= search_time_ && (!location_ || now >= std::max(stall_time, answer_time_) + kSearchDelay)) {
+    return now + std::max(kWatchDelayPerConnectingShard, (now - stall_time) / 4);  // The count falls.
+  const auto get_search_time = [&] {
+    return location_ ? std::max(search_time_, std::max(stall_time, answer_time_) + kSearchDelay)
+                     : search_time_;
+  };
+  if (now >= get_search_time()) {
     search_time_ = now + std::clamp((now - stall_time) / 2, kMinSearchInterval, kMaxSearchInterval);
     ask_other_replicas();
   }
-  if (!location_) return;
+  if (!location_) return get_search_time();
   const bool is_primary_silent = listener_.is_primary_silent();
   for (const Address& address : location_->replicas) {
     if (address != location_->primary) ask_replica(address, kWatchDuration.count(), is_primary_silent);
   }
   // The primary may be too busy for further connections. In a long stall only it may know the reason.
   if (now >= stall_time + kWatchDuration) ask_replica(location_->primary, 0, is_primary_silent);
+  TimePoint next_time = get_search_time();
+  for (const auto& [address, replica] : replicas_) {
+    if (replica.request_time > now) next_time = std::min(next_time, replica.request_time);
+  }
+  return next_time;
 }
 
 void ShardLocator::refresh_location() {
@@ -99,6 +108,7 @@ void ShardLocator::ask_replica(const Address& address, std::uint32_t max_wait_ms
                  if (entry == self.replicas_.end()) return;
                  const Duration interval = result.is_ok() ? Duration(kWatchDuration) : kFailedWatchBackoff;
                  entry->second.request_time = self.location_->epoch != known_epoch ? now : now + interval;
+                 self.listener_.on_watch_end();
                });
 }
 

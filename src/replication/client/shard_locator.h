@@ -26,6 +26,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
     /// The reason of another replica counts only while this returns true: that replica may be cut off or
     /// behind.
     std::function<bool()> is_primary_silent;
+    /// A request of watch_shard has ended.
+    std::function<void()> on_watch_end;
   };
 
   ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<const ShardDirectory> directory,
@@ -43,8 +45,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   /// more shards are in that state.
   void set_connecting(bool is_connecting);
   /// Keeps one request outstanding at each backup, which that answers once it knows a higher epoch. Call it
-  /// repeatedly for as long as calls have been stalled, since `stall_time`.
-  void watch_shard(TimePoint stall_time, TimePoint now);
+  /// repeatedly for as long as calls have been stalled, since `stall_time`, and at the returned time.
+  TimePoint watch_shard(TimePoint stall_time, TimePoint now);
   /// Asks the backups once whether replicas have moved, and the primary if one fails. Requires a location.
   void refresh_location();
 

@@ -10,6 +10,7 @@ namespace {
 /// A silent connection that finishes not even its oldest call between two ticks makes the client watch for a
 /// takeover. That is early enough to have connections to the backups before an election ends.
 constexpr Duration kTickInterval = std::chrono::milliseconds(10);
+constexpr Duration kMaxTickInterval = std::chrono::milliseconds(500);
 /// A primary that answers probes is almost always just slow, and a watch for each of its calls would cost
 /// more than the calls. But its log thread may hang, so a call of this age counts as a stall too.
 constexpr Duration kAnsweredStallAge = std::chrono::seconds(1);
@@ -35,6 +36,13 @@ constexpr CallError kConnectionNotOpened{
 Duration draw_refresh_delay(crpc::detail::EventLoop& loop, Duration max_delay) {
   const auto jitter = crpc::detail::draw_random<std::uint16_t>(loop.get_context().entropy);
   return max_delay - max_delay / 2 * jitter / UINT16_MAX;
+}
+
+/// True if the primary has postponed the latest HELLO. It is then alive, and overloaded by all of its
+/// clients.
+bool awaits_retry_time(ClientConnection* connection) {
+  return connection != nullptr && connection->is_awaiting_answer() &&
+         connection->get_handshake().is_postponed() && !connection->get_handshake().has_unanswered_hello();
 }
 
 }  // namespace
@@ -74,6 +82,10 @@ ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::
               .is_primary_silent =
                   [this] {
                     return std::ranges::none_of(peer_.connections, &ClientConnection::is_server_answering);
+                  },
+              .on_watch_end =
+                  [this] {
+                    if (stall_time_ != TimePoint::max()) schedule_step(TimePoint{});
                   }})),
       retained_calls_(loop.get_client().get_queues()),
       refresh_time_(loop.get_time() + draw_refresh_delay(loop, kFirstRefreshDelay)) {
@@ -237,7 +249,8 @@ void ShardResolver::advance_calls(TimePoint now) {
   end_connections(now);
   retained_calls_.expire_calls(refusal_reason_, now);
   if (now >= tick_time_) run_tick(now);
-  if (stall_time_ <= now) locator_->watch_shard(stall_time_, now);
+  if (stall_time_ <= now && !awaits_retry_time(peer_.connection))
+    schedule_step(locator_->watch_shard(stall_time_, now));
   retained_calls_.queue_repeated_calls();
   if (peer_.queued_count > 0) get_pool().schedule_peer(peer_, now);
   send_requests(now);
@@ -259,12 +272,23 @@ void ShardResolver::run_tick(TimePoint now) {
                            ClientConnection* const core = entry.second.core;
                            return core != nullptr && core->find_exchange()->get_call_count() > 0;
                          });
+  tick_time_ = has_calls ? now + compute_tick_interval(now) : TimePoint::max();
   const bool is_in_use = std::exchange(has_queue_change_, false) || has_calls;
   if (is_in_use && now >= refresh_time_ && locator_->get_location()) {
     refresh_time_ = now + draw_refresh_delay(loop_, kRefreshInterval);
     locator_->refresh_location();
   }
-  tick_time_ = has_calls ? now + kTickInterval : TimePoint::max();
+}
+
+// The ticks of thousands of waiting shards would otherwise leave the thread no time for their answers.
+Duration ShardResolver::compute_tick_interval(TimePoint now) const {
+  if (retained_calls_.get_delayed_count() > 0) return kTickInterval;
+  Duration interval = now - std::min(stall_time_, now);
+  for (const auto& [id, connection] : connections_) {
+    if (!has_queue_change_ && connection.oldest_submit_time < now)
+      interval = std::max(interval, (now - connection.oldest_submit_time) / 4);
+  }
+  return std::clamp(interval, kTickInterval, kMaxTickInterval);
 }
 
 bool ShardResolver::detect_stall(TimePoint now) {
@@ -295,7 +319,6 @@ void ShardResolver::follow_new_primary(TimePoint now) {
   // The new primary gets a tick to answer before the replicas are asked again.
   stall_time_ = TimePoint::max();
   tick_time_ = now + kTickInterval;
-  locator_->set_connecting(true);
   for (auto& [id, connection] : connections_) {
     if (connection.state == ConnectionState::kEnded) {
       connection.request_time = now;
@@ -304,6 +327,8 @@ void ShardResolver::follow_new_primary(TimePoint now) {
       connection.state = ConnectionState::kDeposed;
     }
   }
+  locator_->set_connecting(std::ranges::none_of(
+      connections_, [](const auto& entry) { return entry.second.state == ConnectionState::kOpen; }));
   for (ClientConnection* connection : std::vector(peer_.connections)) {
     if (connection->find_exchange() != nullptr) continue;
     connection->start_retirement();
@@ -399,6 +424,7 @@ void ShardResolver::handle_open_result(Connection& connection, const CallResult&
   if (connection.state != ConnectionState::kUnopened) return;
   if (const auto response = decode_client_message<OpenResponse>(result.response())) {
     connection.state = ConnectionState::kOpen;
+    tick_time_ = std::min(tick_time_, loop_.get_time() + kTickInterval);
     connection.proof.handle = response->handle;
     connection.epoch = response->epoch;
     connection.core->find_exchange()->set_admission_paused(false);

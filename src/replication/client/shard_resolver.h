@@ -69,6 +69,7 @@ class ShardResolver final : public crpc::detail::CallResolver,
   void run_step();
   void advance_calls(TimePoint now);
   void run_tick(TimePoint now);
+  Duration compute_tick_interval(TimePoint now) const;
   bool detect_stall(TimePoint now);
   TimePoint draw_refresh_time(TimePoint now) const;
   void follow_new_primary(TimePoint now);

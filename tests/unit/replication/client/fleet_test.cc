@@ -1,6 +1,7 @@
 // Takeovers with many shards, or many connections to one.
 
 #include "unit/replication/client/sharded_fixture.h"
+#include "wire/datagram.h"
 
 namespace crpc::replication::test {
 namespace {
@@ -25,6 +26,50 @@ TEST_F(ShardedTest, LossOfZoneDelaysOnlyTheShardsWhosePrimaryWasThere) {
     EXPECT_EQ(get_machines().get_records()[index].epoch > 1, has_lost_primary) << index;
     EXPECT_LE(find_longest_gap(workload.get_calls(), index) / 1ms, has_lost_primary ? 100 : 40) << index;
   }
+}
+
+// A thread with thousands of them would otherwise run nothing but their timers.
+TEST_F(ShardedTest, WaitingConnectionsWakeTheirThreadRarely) {
+  constexpr std::uint32_t kConnectionCount = 100;
+  start_cluster();
+  std::vector<Session> sessions;
+  for (std::uint32_t index = 0; index < kConnectionCount; ++index) {
+    sessions.push_back(open_session({.session = {.connection_index = index}}).get_shard(0));
+    expect_success(submit_command(sessions.back()));
+  }
+  const std::vector<Node*> replicas = list_replicas();
+  for (Node* replica : replicas) replica->pause();
+  std::vector<const TrackedCall*> calls;
+  for (const Session& session : sessions) {
+    calls.push_back(&submit_command(session, {.timeout = 10s}));
+    simulation_.run_for(37us);
+  }
+  const std::uint64_t poll_count = simulation_.get_statistics().poll_count;
+  simulation_.run_for(2s);
+  EXPECT_LT((simulation_.get_statistics().poll_count - poll_count) / kConnectionCount, 100U);
+  for (Node* replica : replicas) replica->resume();
+  for (const TrackedCall* call : calls) expect_success(*call);
+}
+
+TEST_F(ShardedTest, ConnectionsWithPostponedHandshakesAskTheReplicasRarely) {
+  constexpr std::uint32_t kConnectionCount = 1500;
+  start_cluster();
+  Node& primary = get_primary();
+  std::vector<Session> sessions;
+  for (std::uint32_t index = 0; index < kConnectionCount; ++index)
+    sessions.push_back(open_session({.session = {.connection_index = index}}).get_shard(0));
+  simulation_.set_send_filter([&primary](const crpc::testing::Datagram& datagram) {
+    if (datagram.source == primary.get_address() &&
+        static_cast<crpc::detail::DatagramType>(datagram.bytes[0]) == crpc::detail::DatagramType::kWelcome)
+      primary.consume_cpu_time(1ms, 0);
+    return crpc::testing::Verdict::kForward;
+  });
+  const std::uint64_t initial_count = client_.get_endpoint().get_statistics().calls_submitted;
+  for (const Session& session : sessions) submit_command(session, {.timeout = 10s});
+  for (const TrackedCall& call : calls_) ASSERT_EQ(wait_for_result(call.result).status, Status::kOk);
+  // Four of them need no stall. With watches during the postponement there are 17.
+  EXPECT_LT((client_.get_endpoint().get_statistics().calls_submitted - initial_count) / kConnectionCount,
+            12U);
 }
 
 TEST_F(ShardedTest, CallsOfParallelConnectionsAreResolved) {
