@@ -18,6 +18,8 @@ the design. All verdicts are model-labelled.
 - With a declared `max_response_bytes`, a server refuses at the same response as before.
 - The payments example crashes a process at every step on all five seeds, and its metrics are checked.
 - The shard scenarios audit slots and credits, and one runs with GSO and GRO.
+- They also audit the traffic between replicas, as they did that of a primary and its backup. Those sessions stay far below their
+  slots and credits, so it mostly checks frames, windows and watermarks. With a limit of 4 slots, it reports 14,197 violations.
 
 ## Pinned seeds
 

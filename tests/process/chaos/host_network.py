@@ -30,7 +30,8 @@ class HostNetwork:
         self._drop_rules: defaultdict[str, dict[object, str]] = defaultdict(dict)
         self._lock = threading.Lock()
         self._start_holder(HUB, ["unshare", "-Urn"])
-        self._run_script(HUB, "ip link add name eth0 type bridge")
+        # Only a promiscuous bridge shows chaos-tap what it forwards.
+        self._run_script(HUB, "ip link add name eth0 type bridge; ip link set eth0 promisc on")
         self._configure_host(HUB)
 
     def add_host(self, host: str) -> None:

@@ -54,7 +54,8 @@ DISK_SHARD_FAULTS = (SHARD_FAULTS + combine("kill kill empty_disk old_disk", REP
 # A takeover has no status of its own: a caller sees only the consequences of the delay.
 SHARD_STATUSES = "timeout unavailable queue_full server_overloaded"
 UNAUDITED_SHARD_COUNTS = "takeovers outcomes_unknown resolved_executed updates_verified bulk_calls_ok"
-SHARD_COUNTS = f"{UNAUDITED_SHARD_COUNTS} audited_datagrams slot_limit_reached"
+TAP_COUNTS = "audited_datagrams replica_audited_datagrams"
+SHARD_COUNTS = f"{UNAUDITED_SHARD_COUNTS} {TAP_COUNTS} slot_limit_reached"
 
 SERVERS = api_cluster.SERVER_FLAGS
 FIRST_SERVERS = ["first0", "first1"]
@@ -80,7 +81,7 @@ SCENARIOS = {
     "shards-on-disk": Scenario(ShardCluster, DISK_SHARD_FAULTS, "disks etcd", SHARD_STATUSES, SHARD_COUNTS,
                                "resolved_unknown", concurrency=4),
     "shard-restarts": Scenario(ShardCluster, 3 * combine("terminate", REPLICAS), "unordered long_timeouts",
-                               "", "takeovers updates_verified audited_datagrams", "outcomes_unknown",
+                               "", f"takeovers updates_verified {TAP_COUNTS}", "outcomes_unknown",
                                concurrency=6),
     "api": Scenario(ApiCluster, API_FAULTS, "abandons_calls small_limits", ROUTING_STATUSES,
                     f"{ABANDON_COUNTS} partition_drops late_copies"),

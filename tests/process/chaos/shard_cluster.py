@@ -23,8 +23,10 @@ PORT = 7400
 SHARDS = [[f"replica-{shard}{letter}" for letter in "abc"] for shard in range(2)]
 REPLICAS = [name for shard in SHARDS for name in shard]
 ETCD_MEMBERS = [f"etcd-{index}" for index in range(3)]
-# The defaults of crpc-ledger for these loads.
-SESSION_LIMITS = ["--slots=32", "--credits=1056"]
+# By the prefix of each chaos-tap's findings. The clients have the defaults of crpc-ledger for these loads.
+# A replica's sessions have up to 4,096 slots, and up to 7,936 shared credits.
+TAP_FLAGS = {"": f"--port={PORT} --slots=32 --credits=1056",
+             "replica_": "--forwarded --slots=4096 --credits=12032"}
 CLIENT_FLAGS = {
     # Most calls outlast a takeover.
     "closed-loop": "--threads 2 --endpoints 4 --sessions 2 --depth 4 --timeout-ms 1000 --churn-rate 20 "
@@ -77,7 +79,7 @@ class ShardCluster(Cluster):
     def __init__(self, settings: Settings, record_directory: Path, options: frozenset[str]) -> None:
         super().__init__(settings, record_directory, options)
         self._network = HostNetwork(has_segmentation_offload="offload" in options)
-        self._tap: subprocess.Popen[str] | None = None
+        self._taps: dict[str, subprocess.Popen[str]] = {}
         self._replicas: dict[str, Replica] = {}
         self._clients: dict[str, LedgerClient] = {}
         self._store = f"file:{record_directory / 'store'}"
@@ -91,7 +93,7 @@ class ShardCluster(Cluster):
         for name in REPLICAS:
             self._network.add_host(name)
         if "offload" not in self._options:
-            self._start_tap()
+            self._start_taps()
         if "etcd" in self._options:
             self._start_etcd()
         shard_flags = [f"--shard={','.join(map(self._get_address, shard))}" for shard in SHARDS]
@@ -173,32 +175,35 @@ class ShardCluster(Cluster):
         for replica in self._replicas.values():
             if "Sanitizer" in (output := replica.read_output()):
                 raise ClusterError(f"{replica.name} has a sanitizer report:\n{output[-8000:]}")
-        return {"wire_findings": self._finish_tap(),
+        return {"wire_findings": self._finish_taps(),
                 "clients": [name for client in self._clients.values() for name in client.incarnations],
                 "shards": [{"balance_digests": self._collect_digests(shard)} for shard in SHARDS]}
 
     def close(self) -> None:
         super().close()
-        if self._tap:
-            self._tap.kill()
-            self._tap.wait()
+        for tap in self._taps.values():
+            tap.kill()
+            tap.wait()
         self._network.close()
 
-    def _start_tap(self) -> None:
+    def _start_taps(self) -> None:
         key_log_path = os.environ["CRPC_KEY_LOG_FILE"] = str(self._record_directory / "traffic.keys")
-        self._tap = subprocess.Popen(
-            [*self._network.get_command_prefix(HUB), str(self._settings.binary_directory / "chaos-tap"),
-             "--interface=eth0", f"--port={PORT}", f"--key-log-file={key_log_path}", *SESSION_LIMITS],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        if not (self._tap.stdout and self._tap.stdout.readline()):
-            raise ClusterError(f"chaos-tap exited with {self._tap.wait()}")
+        for prefix, flags in TAP_FLAGS.items():
+            tap = self._taps[prefix] = subprocess.Popen(
+                [*self._network.get_command_prefix(HUB), str(self._settings.binary_directory / "chaos-tap"),
+                 "--interface=eth0", f"--key-log-file={key_log_path}", *flags.split()],
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            if not (tap.stdout and tap.stdout.readline()):
+                raise ClusterError(f"chaos-tap {flags} exited with {tap.wait()}")
 
-    def _finish_tap(self) -> Any:
-        if not self._tap:
-            return {"violations": {}, "examples": {}, "counts": {}, "maxima": {}}
-        if not (wire_findings := self._tap.communicate()[0]):
-            raise ClusterError(f"chaos-tap exited with {self._tap.returncode}")
-        return json.loads(wire_findings)
+    def _finish_taps(self) -> dict[str, dict[str, Any]]:
+        findings: dict[str, dict[str, Any]] = {"violations": {}, "examples": {}, "counts": {}, "maxima": {}}
+        for prefix, tap in self._taps.items():
+            if not (output := tap.communicate()[0]):
+                raise ClusterError(f"chaos-tap {TAP_FLAGS[prefix]} exited with {tap.returncode}")
+            for section, values in json.loads(output).items():
+                findings[section] |= {prefix + name: value for name, value in values.items()}
+        return findings
 
     def _collect_digests(self, shard: list[str]) -> list[int]:
         """Waits for the backups, which learn of the last commit after the clients have."""

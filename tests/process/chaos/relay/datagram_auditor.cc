@@ -9,6 +9,10 @@ constexpr std::size_t kMaxDatagramBytes = 1500 - 28;
 
 }  // namespace
 
+bool is_client_datagram(std::string_view datagram) {
+  return datagram.starts_with(kHello) || datagram.starts_with(kClientData);
+}
+
 void DatagramAuditor::audit_datagram(std::string_view datagram) try {
   ++datagram_count_;
   if (datagram.size() > kMaxDatagramBytes) throw ProtocolError("it exceeds the MTU of 1500");

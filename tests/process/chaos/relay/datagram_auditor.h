@@ -7,6 +7,8 @@
 
 namespace chaos {
 
+bool is_client_datagram(std::string_view datagram);
+
 /// Follows the handshakes between one server and its clients, and audits their decrypted datagrams.
 class DatagramAuditor {
  public:

@@ -2,6 +2,7 @@
 // other's addresses, so a relay cannot stand between them.
 
 #include <arpa/inet.h>
+#include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
@@ -22,7 +23,17 @@ namespace {
 /// offload.
 class PacketRing {
  public:
-  explicit PacketRing(const std::string& interface) : descriptor_(socket(AF_PACKET, SOCK_DGRAM, 0)) {
+  /// With `is_forwarded`, it has only the packets that a promiscuous bridge forwards between other hosts, and
+  /// otherwise none of those.
+  PacketRing(const std::string& interface, bool is_forwarded)
+      : descriptor_(socket(AF_PACKET, SOCK_DGRAM, 0)) {
+    // The other packets must not fill the ring.
+    std::array<sock_filter, 4> instructions{
+        {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_PKTTYPE)),
+         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PACKET_OTHERHOST, 0, 1),
+         BPF_STMT(BPF_RET | BPF_K, is_forwarded ? kFrameBytes : 0),
+         BPF_STMT(BPF_RET | BPF_K, is_forwarded ? 0 : kFrameBytes)}};
+    const sock_fprog filter{instructions.size(), instructions.data()};
     const int version = TPACKET_V2;
     const tpacket_req layout{kBlockBytes, kFrameBytes * kFrameCount / kBlockBytes, kFrameBytes, kFrameCount};
     // Only ETH_P_ALL has the packets that are sent.
@@ -31,6 +42,7 @@ class PacketRing {
                               .sll_ifindex = static_cast<int>(if_nametoindex(interface.c_str()))};
     const bool is_bound =
         address.sll_ifindex != 0 &&
+        setsockopt(descriptor_, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0 &&
         setsockopt(descriptor_, SOL_PACKET, PACKET_VERSION, &version, sizeof version) == 0 &&
         setsockopt(descriptor_, SOL_PACKET, PACKET_RX_RING, &layout, sizeof layout) == 0 &&
         bind(descriptor_, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
@@ -77,14 +89,18 @@ int run_command_line(int argc, char** argv) {
   AuditContext context;
   std::string interface;
   std::uint16_t port = 0;
+  bool is_forwarded = false;
   app.add_option("--interface", interface, "Interface of the clients")->required();
-  app.add_option("--port", port, "Port of every server")->required();
+  CLI::App* const traffic = app.add_option_group("traffic")->require_option(1);
+  traffic->add_option("--port", port, "Port of every server");
+  traffic->add_flag("--forwarded", is_forwarded,
+                    "Audit instead what this promiscuous bridge forwards between other hosts, on any port");
   app.add_option("--key-log-file", context.key_log_path, "The CRPC_KEY_LOG_FILE of the servers")->required();
   app.add_option("--slots", context.max_slots, "The clients' slots per session");
   app.add_option("--credits", context.max_credits, "The clients' credits per session");
   CLI11_PARSE(app, argc, argv);
 
-  PacketRing ring(interface);
+  PacketRing ring(interface, is_forwarded);
   std::cout << "capturing" << std::endl;
   std::map<std::uint64_t, DatagramAuditor> auditors_by_server_ip;
   const auto audit_packet = [&](std::string_view packet) {
@@ -94,11 +110,13 @@ int run_command_line(int argc, char** argv) {
     if (!is_udp) return;
     const std::uint64_t source_ip = reader.read_integer(4);
     const std::uint64_t destination_ip = reader.read_integer(4);
-    const bool is_from_server = reader.read_integer(2) == htons(port);
-    if (!is_from_server && reader.read_integer(2) != htons(port)) return;
+    const std::string_view datagram = packet.substr(28);
+    const bool is_from_server =
+        is_forwarded ? !is_client_datagram(datagram) : reader.read_integer(2) == htons(port);
+    if (!is_forwarded && !is_from_server && reader.read_integer(2) != htons(port)) return;
     context.now = std::chrono::steady_clock::now();
     auditors_by_server_ip.try_emplace(is_from_server ? source_ip : destination_ip, context)
-        .first->second.audit_datagram(packet.substr(28));
+        .first->second.audit_datagram(datagram);
     context.events.clear();
   };
   std::array<pollfd, 2> descriptors{{{STDIN_FILENO, POLLIN, 0}, {ring.get_descriptor(), POLLIN, 0}}};
