@@ -11,8 +11,8 @@ from dataclasses import astuple, dataclass, replace
 from pathlib import Path
 from typing import Any
 
+from fault_scenarios import SCENARIOS
 from run_faults import list_count_failures
-from scenarios import SCENARIOS
 
 MILLISECOND = 1_000_000
 CLIENT_ID = 7
@@ -364,8 +364,9 @@ class ShardTest(RecordTestCase):
         lookup = Row(1, "ok", "executed", 5000, 5001, balance=10_000)
         (remote / "history.csv").write_text(HEADER + lookup.format_line())
         # The first credit is confirmed at 11 ms of the reference clock.
-        for probe_ms, expected_names in (((4998, 3, 4999), []), ((4998, 20, 4999), ["wrong_balance"]),
-                                         ((4980, 20, 5010), [])):
+        cases: dict[tuple[int, ...], list[str]] = {
+            (4998, 3, 4999): [], (4998, 20, 4999): ["wrong_balance"], (4980, 20, 5010): []}
+        for probe_ms, expected_names in cases.items():
             row = ",".join(str(value * MILLISECOND) for value in probe_ms)
             (remote / "clock.csv").write_text(f"sent_ns,reference_ns,received_ns\n{row}\n")
             self.assert_violations(*expected_names)

@@ -16,10 +16,10 @@ from functools import partial
 from pathlib import Path
 
 from cluster import Settings
+from fault_scenarios import SCENARIOS, Scenario
 from faults import FaultInjector, generate_faults
 from host_network import find_skip_reason
 from nodes import ClusterError, ProgressTimeout
-from scenarios import SCENARIOS, Scenario
 
 # The cluster must recover after each phase.
 FAULTS_PER_PHASE = 12

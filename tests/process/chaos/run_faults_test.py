@@ -10,9 +10,9 @@ from pathlib import Path
 from unittest import mock
 
 from cluster import Cluster, Settings
+from fault_scenarios import SCENARIOS, Scenario
 from nodes import wait_until
 from run_faults import run_scenario
-from scenarios import SCENARIOS, Scenario
 
 
 class UnrecoverableCluster(Cluster):
