@@ -4,6 +4,7 @@ import json
 import logging
 import shutil
 import signal
+import statistics
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
@@ -17,7 +18,7 @@ from ..benchmark import Benchmark
 from ..cluster import Cluster, find_primary_zone, read_statistics
 from ..configuration import Configuration, Flags
 from ..metrics import LoadResult
-from ..processes import START_TIMEOUT_SECONDS, Process
+from ..processes import START_TIMEOUT_SECONDS, BenchmarkError, Process
 from ..report import Metrics, Table, format_number
 from ..shapes import FLEET, STANDARD_LOSS
 from ..trial import EXIT_TIMEOUT_SECONDS, Environment
@@ -45,7 +46,7 @@ LOAD = Configuration(
     seconds=3600,
 )
 SHORT_CLIENT_FLAGS: Flags = {"endpoints": 50, "sessions": 2, "rate": 5000, "bulk_rate": 1e6, "seconds": 2}
-# A series may exceed its earlier peak by this factor, plus the slack of its resource.
+# The last quarter may exceed the second by this factor, plus the slack of its resource.
 MAX_GROWTH_FACTOR = 1.1
 SLACK_BY_RESOURCE = {
     "rss_bytes": 8 << 20,
@@ -60,26 +61,29 @@ SLACK_BY_RESOURCE = {
 
 @dataclass(frozen=True)
 class Trend:
-    """The peaks of one resource of one process, in each quarter of the run."""
+    """One resource of one process. Each quarter of the run has the same incidents."""
 
     name: str
-    peaks: Sequence[float]
+    # Of each quarter. A peak would depend on whether a sample meets a replica that replays its log.
+    medians: Sequence[float]
+    peak: float
     slack: float
 
     @staticmethod
     def from_samples(name: str, samples: Sequence[tuple[float, float]], slack: float) -> "Trend":
-        """A sample is the elapsed fraction of the run, and a value."""
-        peaks = [0.0] * 4
-        for fraction, value in samples:
-            quarter = min(int(4 * fraction), 3)
-            peaks[quarter] = max(peaks[quarter], value)
-        return Trend(name, peaks, slack)
+        """A sample is the elapsed share of the run, and a value."""
+        quarters = [[value for share, value in samples if int(4 * share) == index] for index in range(4)]
+        if not all(quarters):
+            raise BenchmarkError("a quarter of the run has no sample; raise --seconds")
+        return Trend(name, [*map(statistics.median, quarters)], max(map(max, quarters)), slack)
 
     def is_growing(self) -> bool:
-        return self.peaks[3] > MAX_GROWTH_FACTOR * max(self.peaks[:2]) + self.slack
+        """The first quarter fills the logs, and precedes the first expiry of a connection."""
+        return self.medians[3] > MAX_GROWTH_FACTOR * self.medians[1] + self.slack
 
-    def format_peaks(self) -> str:
-        return f"{self.name}: {' '.join(map(format_number, self.peaks))}{' GROWS' * self.is_growing()}"
+    def format_text(self) -> str:
+        medians = " ".join(map(format_number, self.medians))
+        return f"{self.name}: {medians}; peak {format_number(self.peak)}{'; GROWS' * self.is_growing()}"
 
 
 def measure_directory_bytes(directory: Path) -> int:
@@ -148,7 +152,6 @@ class SoakTrial:
             "failure_fraction": 1 - sum(result["ok"] for result in self._results) / issued_count,
             "error_count": sum(sum(result["bulk_errors"].values()) for result in self._results),
             "gap_us": 1000 * self._results[-1]["servers"][0]["longest_gap_ms"],
-            "others_gap_us": 1000 * self._results[-1]["servers"][1]["longest_gap_ms"],
             "seconds": self._seconds,
             "busy_poll": False,
         }, trends
@@ -213,12 +216,12 @@ def measure_soak(benchmark: Benchmark) -> Table:
 
     def measure_row(configuration: Configuration) -> Metrics:
         metrics, trends = SoakTrial(benchmark.environment, configuration).run_trial()
-        notes.extend(trend.format_peaks() for trend in trends)
+        notes.extend(trend.format_text() for trend in trends)
         return metrics
 
     label = f"{SHARD_COUNT} shards"
     table = Table(
-        f"{INCIDENT_COUNT} restarts and pauses; the notes have the peak of each quarter of the run",
+        f"{INCIDENT_COUNT} restarts and pauses; the notes have the median of each quarter of the run",
         ["growing_series_count", "calls_per_second", "failure_fraction", "error_count", "gap_us"],
         replace(benchmark, run_count=benchmark.run_count or 1).measure_rows({label: LOAD}, measure_row),
         notes=notes,

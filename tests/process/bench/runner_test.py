@@ -20,6 +20,7 @@ from runner.report import Metrics, Row, Table
 from runner.scenarios.failover import find_slo_recovery
 from runner.scenarios.loss import check_promise, split_rates
 from runner.scenarios.recovery import score_history
+from runner.scenarios.soak import Trend
 from runner.shapes import FLEET
 from runner.slo import Slo
 
@@ -41,6 +42,21 @@ def make_table(values: dict[str, list[float]], metric: str = "calls_per_second")
 
 def list_verdicts(table: Table) -> list[bool | None]:
     return [target.is_met for target in table.targets]
+
+
+class SoakTest(unittest.TestCase):
+    @staticmethod
+    def is_growing(get_value: Callable[[float], float]) -> bool:
+        samples = [(index / 100, get_value(index / 100)) for index in range(100)]
+        return Trend.from_samples("", samples, slack=8).is_growing()
+
+    def test_steady_or_late_growth_is_reported(self) -> None:
+        self.assertTrue(self.is_growing(lambda share: 60 + 40 * share))
+        self.assertTrue(self.is_growing(lambda share: 60 if share < 0.8 else 90))
+
+    def test_warm_up_and_a_short_peak_are_no_growth(self) -> None:
+        self.assertFalse(self.is_growing(lambda share: min(60, 240 * share)))
+        self.assertFalse(self.is_growing(lambda share: 270 if 0.9 < share < 0.93 else 60))
 
 
 class AreaTest(unittest.TestCase):
