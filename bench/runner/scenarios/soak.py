@@ -75,7 +75,8 @@ class Trend:
         quarters = [[value for share, value in samples if int(4 * share) == index] for index in range(4)]
         if not all(quarters):
             raise BenchmarkError("a quarter of the run has no sample; raise --seconds")
-        return Trend(name, [*map(statistics.median, quarters)], max(map(max, quarters)), slack)
+        medians = [statistics.median(values) for values in quarters]
+        return Trend(name, medians, max(value for _, value in samples), slack)
 
     def is_growing(self) -> bool:
         """The first quarter fills the logs, and precedes the first expiry of a connection."""

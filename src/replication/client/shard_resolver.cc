@@ -14,6 +14,8 @@ constexpr Duration kMaxTickInterval = std::chrono::milliseconds(500);
 /// A primary that answers probes is almost always just slow, and a watch for each of its calls would cost
 /// more than the calls. But its log thread may hang, so a call of this age counts as a stall too.
 constexpr Duration kAnsweredStallAge = std::chrono::seconds(1);
+/// A connection among hundreds probes so rarely that it counts as silent only long after an election.
+constexpr Duration kUnansweredStallAge = std::chrono::milliseconds(30);
 constexpr Duration kMinAttemptBackoff = std::chrono::microseconds(500);
 constexpr Duration kMaxAttemptBackoff = std::chrono::milliseconds(50);
 /// A backoff adds at most the stall so far, divided by this, to a gap.
@@ -36,6 +38,15 @@ constexpr CallError kConnectionNotOpened{
 Duration draw_refresh_delay(crpc::detail::EventLoop& loop, Duration max_delay) {
   const auto jitter = crpc::detail::draw_random<std::uint16_t>(loop.get_context().entropy);
   return max_delay - max_delay / 2 * jitter / UINT16_MAX;
+}
+
+/// Returns the age from which the oldest call of `connection` is stalled. Requires a link.
+Duration get_min_stall_age(const ClientConnection& connection, TimePoint now) {
+  if (!connection.is_server_answering()) return kTickInterval;
+  const crpc::detail::LossRecovery& recovery = connection.find_link()->recovery;
+  const bool is_unanswered =
+      recovery.get_probe_count() > 0 && recovery.get_acked_send_time() + kUnansweredStallAge <= now;
+  return is_unanswered ? kUnansweredStallAge : kAnsweredStallAge;
 }
 
 /// True if the primary has postponed the latest HELLO. It is then alive, and overloaded by all of its
@@ -299,7 +310,7 @@ bool ShardResolver::detect_stall(TimePoint now) {
     const TimePoint submit_time = connection.core->find_exchange()->get_oldest_submit_time();
     // The calls of an overloaded primary are old too, but each tick finds another as the oldest.
     const TimePoint previous_time = std::exchange(connection.oldest_submit_time, submit_time);
-    const Duration min_age = connection.core->is_server_answering() ? kAnsweredStallAge : kTickInterval;
+    const Duration min_age = get_min_stall_age(*connection.core, now);
     has_stalled_call |=
         submit_time <= now - min_age && (submit_time == previous_time || previous_time == TimePoint::max());
     has_open_connection |= connection.state == ConnectionState::kOpen && connection.core->takes_new_calls();

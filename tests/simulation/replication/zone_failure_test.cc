@@ -21,5 +21,20 @@ TEST(ZoneFailure, ShardsRecoverWithin300MillisecondsWhileTheStoreElectsALeader) 
   EXPECT_LE(report.rebuild_time / 1ms, 500);
 }
 
+// The cost of their handshakes makes the clients probe rarely.
+TEST(ZoneFailure, HundredsOfRareCallersNoticeADeadPrimaryPromptly) {
+  const ZoneReport report = simulate_zone_failure({.shard_count = 1,
+                                                   .client_count = 300,
+                                                   .calls_per_second_per_shard = 10'000,
+                                                   .loss = 0,
+                                                   .latency = 50us,
+                                                   .cpu_per_key_exchange = 110us,
+                                                   .warm_up = 1s,
+                                                   .store_outage = 0s,
+                                                   .zone_outage = 500ms});
+  EXPECT_THAT(report.violations, ::testing::IsEmpty());
+  EXPECT_LE(report.longest_gap / 1ms, 100);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test
