@@ -18,9 +18,11 @@ bool Membership::is_member_current(const Member& member) const {
 
 void Membership::update_record(const ShardRecord& record) {
   if (record.members != record_.members) ++process_.counters.member_changes;
+  // A swap that has lost can still land after a rollback of the store, so a move gets no second outcome.
+  const bool repeats_swap = phase_ == Phase::kSwapSent && is_moving(record);
+  if (!repeats_swap) phase_ = Phase::kStable;
   record_ = record;
   record_time_ = process_.now;
-  phase_ = Phase::kStable;
 }
 
 void Membership::handle_tick() {
@@ -57,8 +59,6 @@ void Membership::send_swap() {
   } else {
     replacement.members = new_members_;
     replacement.next_members = {};
-    // Even if this swap loses, a late copy could cancel the move in a store that was rolled back.
-    if (new_members_ != sealed_next_members_) sealed_next_members_ = {};
   }
   records_.request_swap(record_, replacement);
 }
@@ -78,7 +78,7 @@ bool Membership::starts_move(const MemberSet& members) const {
              return process.id != 0 && is_successor(record_, member, process);
            });
   };
-  return members != sealed_next_members_ && std::ranges::any_of(record_.members, may_still_run);
+  return members != record_.next_members && std::ranges::any_of(record_.members, may_still_run);
 }
 
 bool Membership::should_wait_for_next_member() const {

@@ -91,8 +91,6 @@ class Membership {
   const LogIndex adopted_index_;
   Phase phase_ = Phase::kStable;
   MemberSet new_members_;
-  /// The move that this epoch may finish.
-  MemberSet sealed_next_members_ = record_.next_members;
   /// When Phase::kJoint began.
   RunTime joint_time_{};
   std::uint64_t joint_round_ = 0;

@@ -151,6 +151,35 @@ TEST_F(MoveTest, CancelledMoveStartsAgainInANewEpoch) {
   EXPECT_GT(get_stored_record().epoch, epoch);
 }
 
+TEST_F(MoveTest, MoveThatMayHaveFinishedIsNotCancelled) {
+  start_shard();
+  const ShardAddresses old_addresses = get_stored_record().addresses;
+  bool is_swap_sent = false;
+  shard->set_event_observer([&](ShardEvent event, std::size_t) {
+    if (event != ShardEvent::kMemberSwap || std::exchange(is_swap_sent, true)) return;
+    for (const std::size_t node_index : {kA, kB, kD}) shard->get_store().set_reachable(node_index, false);
+  });
+  move_shard(kA, kB, kD);
+  wait_until([&] { return is_swap_sent; });
+  const ShardRecord joint = get_stored_record();
+  // The operator undoes the move while that swap is delayed.
+  split_network({kA, kC}, {kB, kD});
+  shard->set_addresses(old_addresses);
+  run_for(milliseconds(20));
+  shard->get_store().set_reachable(kA, true);
+  wait_until([&] { return !is_moving(); });
+  run_load(milliseconds(100));
+
+  // The store is rolled back, and the swap lands.
+  ShardRecord finished = joint;
+  finished.members = std::exchange(finished.next_members, {});
+  ++finished.revision;
+  shard->get_store().overwrite_records(kService, {finished});
+  for (const std::size_t node_index : {kB, kD}) shard->get_store().set_reachable(node_index, true);
+  wait_until([&] { return shard->find_primary() != kA; });
+  commit_command();
+}
+
 TEST_F(MoveTest, JoinerWithASlowDiskNeedsOneEpoch) {
   options.has_disks = true;
   start_shard();

@@ -3,6 +3,9 @@
 from mutations import Mutation
 
 LOSS = "lost-entry|changed-entry|minority"
+# An expression that is true, and ends the primary's change of members, even during a move.
+END_CHANGE = ("[&] { ShardRecord settled = *records_.get_record(); settled.next_members = {};"
+              " primary_->update_record(settled); return true; }()")
 
 
 def expect_violation(name: str, expected_check: str, original: str, replacement: str) -> Mutation:
@@ -17,9 +20,11 @@ def expect_test_failure(name: str, test_name: str, original: str, replacement: s
 CONSENSUS_MUTATIONS = [
     # The store.
     expect_violation("reply-is-swap-outcome", LOSS, "!records_.handle_reply(id, reply)",
-                     "!records_.handle_reply(id, reply) && !(primary_ && reply.error.empty())"),
+                     "!records_.handle_reply(id, reply) &&"
+                     f" !(primary_ && reply.error.empty() && {END_CHANGE})"),
     expect_violation("timeout-is-swap-outcome", LOSS, "!records_.handle_reply(id, reply)",
-                     "!records_.handle_reply(id, reply) && !(primary_ && !reply.error.empty())"),
+                     "!records_.handle_reply(id, reply) &&"
+                     f" !(primary_ && !reply.error.empty() && {END_CHANGE})"),
     expect_violation("swap-compares-epoch", LOSS + "|liveness", "request.expected == *position",
                      "request.expected && request.expected->epoch == position->epoch"),
     expect_test_failure("swap-on-fresh-revision", "DeposedPrimaryChangesNoMembers",
@@ -98,7 +103,9 @@ CONSENSUS_MUTATIONS = [
     expect_test_failure("move-raises-epoch-by-one", "LateTakeoverOnARecordFromBeforeTheMoveCreatesNoPrimary",
                         "replacement.epoch += kMoveEpochGap;", "++replacement.epoch;"),
     expect_test_failure("cancelled-move-finishes", "CancelledMoveStartsAgainInANewEpoch",
-                        "new_members_ != sealed_next_members_", "false"),
+                        "phase_ == Phase::kSwapSent && is_moving(record)", "false"),
+    expect_test_failure("finished-move-is-cancelled", "MoveThatMayHaveFinishedIsNotCancelled",
+                        "phase_ == Phase::kSwapSent && is_moving(record)", "false"),
     expect_test_failure("move-right-after-crash", "NoMoveStartsRightAfterAMemberHasCrashed",
                         "process_.confirmed_round >= joint_round_", "true"),
     expect_test_failure("move-cancelled-at-once", "JoinerWithASlowDiskNeedsOneEpoch",
