@@ -67,6 +67,7 @@ change finish without telling them anything.
 [Moves](../docs/agreement.md#moves) has the rule. A rollback to the joint record is safe, because a takeover from it also seals the next members. A rollback to an earlier record meets a member that knows a higher epoch. The epoch
 rises by two, since a late swap of a takeover can add one to the earlier record. A primary repeats its first swap on a joint record until that lands, even after the operator has changed the addresses,
 because a swap that has lost could land after a rollback. My first rule only kept a cancelled move from finishing, and a model reviewer lost an entry with the opposite order.
+So did seed 404441423, 1 of 2 million, in which the primary took a record that the rollback had erased for the outcome of its swap. With the present rule, 200,000 runs of only the rollback phase pass.
 
 It has two costs. A move now has the gap of a handover: 2.0 against 2.2 ms in one simulated run of each, at 1% loss. And a primary that has lost both backups' machines needs `crpc shard recover` to continue at new addresses; before, it did so by itself. That cannot stay automatic: the
 backups may only be cut off, and then they are an ignorant majority. The recovery loses nothing, and makes the remaining risk the operator's decision.
