@@ -1,0 +1,31 @@
+// Open bugs of takeovers.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "simulation/replication/zone_failure.h"
+
+namespace crpc::replication::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each needs a key exchange with the new primary's one server thread, and then repairs losses slowly.
+TEST(KnownIssueTakeover, LastOfManyConnectionsHasAGapOfAtMost100Milliseconds) {
+  const ZoneReport report = simulate_zone_failure({.shard_count = 1,
+                                                   .client_count = 600,
+                                                   .calls_per_second_per_shard = 10'000,
+                                                   .latency = 50us,
+                                                   .cpu_per_datagram = 3us,
+                                                   .cpu_per_key_exchange = 110us,
+                                                   .warm_up = 1s,
+                                                   .store_outage = 0s,
+                                                   .zone_outage = 400ms});
+  ASSERT_THAT(report.violations, ::testing::IsEmpty());
+  ASSERT_EQ(report.failed_call_count, 0U);
+  ASSERT_LE(report.longest_gap / 1ms, 300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(report.longest_gap / 1ms, 100), "longest_gap");
+}
+
+}  // namespace
+}  // namespace crpc::replication::test
