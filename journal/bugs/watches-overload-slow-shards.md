@@ -31,6 +31,8 @@ The remaining failures were at two or three client machines whose core was full.
 moved finds them up to 1 s later. The gap of `bench/run takeover/kill takeover/no-output` at 2.4M calls/s did not change: 76 to 82 ms before and 74 to 80 ms after, in four
 alternating runs of each.
 
+Rule 1 also made rare callers notice a dead primary up to 500 ms late, and [was amended](../many-connections.md#a-regression-in-the-detection-of-a-dead-primary).
+
 **Not kept.** A later and rarer refresh of the addresses, 75 ms per shard, gained nothing. A delay that doubled after each needless watch was tried only on one-core machines, where every variant collapsed.
 It would also lengthen the next real gap.
 
