@@ -180,6 +180,27 @@ TEST_F(MoveTest, MoveThatMayHaveFinishedIsNotCancelled) {
   commit_command();
 }
 
+TEST_F(MoveTest, RecordThatARollbackHasErasedIsNotTheOutcomeOfTheSwap) {
+  start_shard();
+  move_shard(kA, kB, kD);
+  wait_until([&] { return is_moving(); });
+  ShardRecord erased = get_stored_record();
+  ++erased.revision;
+  erased.addresses[2] = get_node_address(kC);
+  // The swap of the members lands after the rollback. A gets only a late reply with the operator's erased
+  // write.
+  wait_until([&] { return !is_moving(); });
+  shard->get_store().set_reachable(kA, false);
+  split_network({kA, kC}, {kB, kD});
+  ASSERT_TRUE(agreement::is_moving(*get_consensus(kA).get_record()));
+  get_consensus(kA).handle_store_reply(0, {.records = {erased}, .store_id = erased.store_id});
+  const std::uint64_t commit_count = count_commits();
+  run_load(milliseconds(30));
+  EXPECT_EQ(count_commits(), commit_count);
+  wait_until([&] { return shard->find_primary() != kA; });
+  commit_command();
+}
+
 TEST_F(MoveTest, JoinerWithASlowDiskNeedsOneEpoch) {
   options.has_disks = true;
   start_shard();

@@ -106,6 +106,8 @@ CONSENSUS_MUTATIONS = [
                         "phase_ == Phase::kSwapSent && is_moving(record)", "false"),
     expect_test_failure("finished-move-is-cancelled", "MoveThatMayHaveFinishedIsNotCancelled",
                         "phase_ == Phase::kSwapSent && is_moving(record)", "false"),
+    expect_test_failure("erased-record-is-outcome", "RecordThatARollbackHasErasedIsNotTheOutcomeOfTheSwap",
+                        "phase_ == Phase::kSwapSent && is_moving(record)", "false"),
     expect_test_failure("move-right-after-crash", "NoMoveStartsRightAfterAMemberHasCrashed",
                         "process_.confirmed_round >= joint_round_", "true"),
     expect_test_failure("move-cancelled-at-once", "JoinerWithASlowDiskNeedsOneEpoch",
