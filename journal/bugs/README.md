@@ -78,6 +78,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 
 ## Memory and queues
 
+- [A cancellation in a callback left answers on the server](cancellation-hides-watermark.md)
 - [A failed allocation aborted the server or the client](allocation-failure.md)
 - [A call that could not be allocated never got `closed`](allocation-refusal-after-close.md)
 - [The early expiry of a backlog failed calls that could still succeed](backlog-expires-early.md)

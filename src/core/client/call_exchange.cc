@@ -285,6 +285,7 @@ void CallExchange::fail_hung_calls(const CallError& error, TimePoint now) {
 
 void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, Duration excess_rtt, TimePoint now) {
   excess_rtt_ = excess_rtt;
+  if (received_bytes_ == 0) previous_watermark_ = calls_.window.get_watermark();
   calls_.raise_sequence_limit(ack.window_order);
   decode_server_frames(frames, [&](const auto& frame) { handle_frame(frame, now); });
   if (transfers_.is_awaiting_memory()) [[unlikely]]
@@ -294,9 +295,8 @@ void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, Duration
 
 void CallExchange::pass_answered_calls(TimePoint now) {
   const std::size_t byte_count = std::exchange(received_bytes_, 0);
-  const std::uint64_t previous_watermark = calls_.window.get_watermark();
   calls_.window.advance_watermark();
-  if (calls_.window.get_watermark() == previous_watermark) return;
+  if (calls_.window.get_watermark() == previous_watermark_) return;
   watermark_stall_detector_.record_progress();
   releases_.record_freed_bytes(byte_count, now);
 }

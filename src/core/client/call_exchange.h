@@ -360,6 +360,8 @@ class CallExchange {
 
   /// Of the frames since pass_answered_calls.
   std::size_t received_bytes_ = 0;
+  /// Before those frames. A callback's cancellation can advance the watermark past their answers.
+  std::uint64_t previous_watermark_ = 0;
   Duration outcome_delay_{};
   bool has_small_call_ = false;
   /// See ClientSession::adapt_extra_slots.
