@@ -61,6 +61,14 @@ TEST(SimulationRegressionTest, SilenceIsMeasuredOnTheClockOfTheClient) {
   EXPECT_EQ(run_seed(125993).violation, "");
 }
 
+TEST(SimulationRegressionTest, CancellationInACallbackLeavesNoAnswerUnreleased) {
+  EXPECT_EQ(run_seed(403516036).violation, "");
+}
+
+TEST(SimulationRegressionTest, ReplayedAnswersOfAnAbandonedConnectionEndNoSilence) {
+  EXPECT_EQ(run_seed(403528337).violation, "");
+}
+
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
   std::uint64_t previous_digest = 0;
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {

@@ -61,10 +61,12 @@ void WireChecker::check_sent_datagram(const testing::Datagram& datagram) {
 SilenceMonitor::Conversation& WireChecker::record_request(const testing::Datagram& datagram,
                                                           std::uint64_t connection_id) {
   const Machine& client = cluster_.get_machine(datagram.source);
-  SilenceMonitor::Conversation& conversation = cluster_.silences.get_conversation(
-      {client.index, client.generation, cluster_.get_machine(datagram.destination).index}, connection_id);
-  conversation.record_request(datagram.departure_time + client.clock_offset,
-                              client.options.tuning.failure_timeout - kMaxPollDuration);
+  const SilenceMonitor::PairId pair_id{client.index, client.generation,
+                                       cluster_.get_machine(datagram.destination).index};
+  const TimePoint now = datagram.departure_time + client.clock_offset;
+  cluster_.silences.record_connection(pair_id, connection_id, now, client.options.tuning.give_up_timeout);
+  SilenceMonitor::Conversation& conversation = cluster_.silences.get_conversation(pair_id, connection_id);
+  conversation.record_request(now, client.options.tuning.failure_timeout - kMaxPollDuration);
   return conversation;
 }
 
