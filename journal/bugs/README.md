@@ -12,6 +12,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A full client queue blocked the search for the primary](full-queue-blocks-shard-search.md)
 - [A member that was being replaced could not recover its shard](replaced-member-cannot-recover.md)
 - [Stored responses block a former primary's log (open)](stored-responses-block-the-log.md)
+- [A slow copy never finishes with a small `max_log_bytes` (open)](slow-copy-never-finishes.md)
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)
 
 ## Congestion, overload and loss
