@@ -1,6 +1,5 @@
 #include "endpoint/batch_receiver.h"
 
-#include "crpc/call_trace.h"
 namespace crpc::detail {
 
 bool BatchReceiver::receive_batches(TimePoint now, TimePoint busy_start_time) {
@@ -10,8 +9,6 @@ bool BatchReceiver::receive_batches(TimePoint now, TimePoint busy_start_time) {
   if (!has_work) horizon_ = now;
   if (server_ != nullptr && batches.size() > 1) server_->prefetch_connections(batches);
   for (const ReceivedBatch& batch : batches) {
-    ++trace::poll_times.events[2];
-    trace::poll_times.events[3] += batch.bytes.size() / 1000;
     handle_batch(batch, busy_start_time);
     horizon_ = std::max(horizon_, batch.arrival_time);
   }
@@ -25,7 +22,6 @@ bool BatchReceiver::receive_batches(TimePoint now, TimePoint busy_start_time) {
   }
   if (server_ != nullptr && server_->has_postponed_batches()) [[unlikely]] {
     server_->serve_postponed_batches(now, [this](const ReceivedBatch& batch, TimePoint time) {
-      ++trace::poll_times.events[1];
       dispatch_batch(batch, time - batch.arrival_time, time, true);
     });
     has_work = true;

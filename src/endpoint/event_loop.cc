@@ -6,8 +6,6 @@
 #include "endpoint/complete_options.h"
 #include "util/assert.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::detail {
 namespace {
 
@@ -210,7 +208,6 @@ bool EventLoop::poll_once() {
   const PollScope scope(*this);
   waker_->prepare_poll();
   const TimePoint start_time = context_.clock->get_time();
-  trace::begin_poll(start_time);
   if (pool_thread_) pool_thread_->end_wait(start_time);
   const auto count_calls = [this] {
     return statistics_->calls_succeeded + statistics_->handlers_run + task_call_count_;
@@ -225,9 +222,7 @@ bool EventLoop::poll_once() {
   if (tasks_.get_next_deadline() <= now) {
     if (server_) server_->end_reply();
     context_.writer.flush_batches();
-    const TimePoint t0 = trace::get_time();
     for (const TaskQueue::Task& task : tasks_.take_due_tasks(now)) context_.run_callback(task);
-    trace::poll_times.events[5] = (trace::get_time() - t0).count() / 1000;
     has_work = true;
   }
   if (server_) has_work |= server_->run_pending_work(receiver_.get_horizon());
@@ -247,7 +242,6 @@ bool EventLoop::poll_once() {
   poll_time_ = now;
   if (has_work) {
     const TimePoint end_time = context_.clock->get_time();
-    trace::end_busy_poll(end_time);
     const TimePoint arrival_time =
         pool_thread_ ? pool_thread_->get_receive_horizon() : receiver_.get_horizon();
     idle_waiter_.record_work(std::min(start_time, arrival_time), end_time,

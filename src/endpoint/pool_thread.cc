@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "crpc/call_trace.h"
-
 namespace crpc::detail {
 namespace {
 
@@ -34,10 +32,7 @@ PoolThread::PoolThread(std::shared_ptr<SocketPool> pool, std::size_t thread_inde
 
 bool PoolThread::run_next_socket(TimePoint now, TimePoint busy_start_time) {
   receive_horizon_ = TimePoint::max();
-  const TimePoint t0 = now;
   const bool has_answered = send_held_answers(now);
-  trace::poll_times.events[7] = 1;
-  trace::poll_times.events[4] = (now - t0).count() / 1000;
   if (continue_round(now, busy_start_time)) return true;
   if (repeat_count_ == kMinRepeatCount && now < round_time_ + kMaxDirectReadDuration)
     return run_socket(*latest_socket_, now, busy_start_time) || has_answered;
@@ -77,22 +72,18 @@ bool PoolThread::continue_round(TimePoint now, TimePoint busy_start_time) {
 
 // One system call for all sockets costs as much as one read that finds nothing.
 void PoolThread::begin_round(TimePoint now) {
-  const TimePoint overdue_time = round_time_ - (trace::is_toggled(4) ? 6 : 1) * kStealDelay;
+  const TimePoint overdue_time = round_time_ - kStealDelay;
   record_round(now);
   clear_round();
-  for (int count = trace::is_toggled(3) ? 4 : 1; count > 0 && round_.empty(); --count) {
-    victim_index_ = (victim_index_ + 1) % pool_->get_thread_count();
-    if (!check_thread(victim_index_, overdue_time, now)) continue;
+  victim_index_ = (victim_index_ + 1) % pool_->get_thread_count();
+  if (check_thread(victim_index_, overdue_time, now)) {
     for (PooledSocket* socket : pool_->get_home_sockets(victim_index_)) {
       if (!socket->is_held() && socket->get_release_time() < overdue_time) add_to_round(*socket);
     }
   }
   for (PooledSocket* socket : home_sockets_) add_to_round(*socket);
   // Simulated sockets have no descriptors. They raise their signals instead.
-  if (descriptors_.front().fd >= 0) {
-    const trace::SystemCallTimer timer{trace::kPoll};
-    poll(descriptors_.data(), descriptors_.size(), 0);
-  }
+  if (descriptors_.front().fd >= 0) poll(descriptors_.data(), descriptors_.size(), 0);
   remove_idle_sockets(now);
 }
 
@@ -152,7 +143,6 @@ bool PoolThread::run_socket(PooledSocket& socket, TimePoint now, TimePoint busy_
       repeat_count_ = is_repeated ? std::min(repeat_count_ + 1, kMinRepeatCount) : 0;
     } else {
       ++thread_.statistics.socket_steals;
-      ++trace::poll_times.events[0];
     }
   }
   release_socket(socket, now);

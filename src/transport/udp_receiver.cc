@@ -13,8 +13,6 @@
 #include "transport/control_message.h"
 #include "util/heap_reserve.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::detail {
 namespace {
 
@@ -57,10 +55,8 @@ UdpReceiver::Buffers::~Buffers() { munmap(payloads, kMappingBytes); }
 
 std::span<const ReceivedBatch> UdpReceiver::receive_batches(TimePoint now,
                                                             std::span<const UdpSocket* const> sockets) {
-  std::size_t socket_limit =
+  const std::size_t socket_limit =
       sockets.size() <= 1 ? message_limit_ : std::min(message_limit_, kMaxReadMessages / sockets.size());
-  if (trace::is_toggled(5) && sockets.size() == 1 && trace::poll_times.events[7] != 0)
-    socket_limit = std::min<std::size_t>(socket_limit, 5);
   std::size_t message_count = 0;
   for (const UdpSocket* socket : sockets)
     message_count += read_socket(*socket, message_count, socket_limit, now);
@@ -89,10 +85,7 @@ std::size_t UdpReceiver::read_socket(const UdpSocket& socket, std::size_t first_
                                      TimePoint now) {
   Buffers& buffers = scratch_.acquire_storage();
   const std::span headers = std::span(buffers.headers).subspan(first_index, max_count);
-  int result = [&] {
-    const trace::SystemCallTimer timer{trace::kReceive};
-    return trace::count_messages(&trace::ThreadTimes::received_count, socket.receive_messages(headers));
-  }();
+  int result = socket.receive_messages(headers);
   if (result < 0 && result != -EAGAIN) {
     errors_.read_socket_errors(socket);
     result = socket.receive_messages(headers);

@@ -12,8 +12,6 @@
 #include "transport/control_message.h"
 #include "transport/socket_address.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::detail {
 namespace {
 
@@ -70,11 +68,7 @@ class MessageVector {
   void flush_messages() {
     int attempt_count = 0;
     for (std::size_t index = 0; index < message_count_;) {
-      const int result = [&] {
-        const trace::SystemCallTimer timer{trace::kSend};
-        return trace::count_messages(&trace::ThreadTimes::sent_count,
-                                     socket_.send_messages({&headers_[index], message_count_ - index}));
-      }();
+      const int result = socket_.send_messages({&headers_[index], message_count_ - index});
       if (result > 0) {
         index += static_cast<std::size_t>(result);
         attempt_count = 0;

@@ -4,8 +4,6 @@
 #include "crpc/retry.h"
 #include "workload/process.h"
 
-#include "crpc/call_trace.h"
-
 namespace ledger {
 namespace {
 
@@ -352,8 +350,6 @@ void LoadThread::issue_call(SessionEntry& entry, crpc::TimePoint arrival_time) {
     issue_delay = std::chrono::duration_cast<IssueDelay>(
         std::min<crpc::Duration>(read_clock() - arrival_time, IssueDelay::max()));
   }
-  if (crpc::trace::CallTimes* times = crpc::trace::find_call(call.request.call_id))
-    times->submitted = read_clock();
   results_.recorder.record_issue();
   if (deadlines_) deadlines_->add_call(entry.endpoint_index);
   entry.session.call(
@@ -374,10 +370,6 @@ void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& 
       result.is_ok() &&
       !results_.recorder.record_response({entry.endpoint_index, entry.server_index, call.arrival_time, now},
                                          call.request, call.request_bytes, result.response());
-  if (crpc::trace::CallTimes* times = crpc::trace::find_call(call.request.call_id); times && result.is_ok()) {
-    times->scheduled = call.arrival_time;
-    times->completed = read_clock();
-  }
   if (has_details) [[unlikely]]
     record_details(call, result, is_wrong ? "wrong_response" : to_string(result.status), now);
 

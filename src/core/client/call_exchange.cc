@@ -4,8 +4,6 @@
 
 #include "wire/frame_decoder.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::detail {
 namespace {
 
@@ -317,8 +315,6 @@ void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
     response_bytes += answer.get_entry_bytes();
     has_small_call_ = true;
     success.payload = answer.get_payload();
-    if (trace::CallTimes* times = trace::find_call(success.payload))
-      times->received = delays_.get_arrival_time();
     Call& call = calls_.window[sequence];
     if (!queues_.must_postpone_callback(call)) [[likely]]
       return end_call(call, success, now, excess_rtt_);

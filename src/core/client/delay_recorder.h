@@ -63,7 +63,6 @@ class DelayRecorder {
     has_gap_ = has_gap;
   }
   void end_datagram();
-  TimePoint get_arrival_time() const { return arrival_time_; }
   bool has_gap() const { return has_gap_; }
   /// The current datagram has measured the round-trip time without the server's delay.
   void record_network_rtt(Duration network_rtt, Duration server_delay) {

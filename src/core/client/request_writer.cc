@@ -1,7 +1,5 @@
 #include "core/client/request_writer.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::detail {
 
 std::uint64_t RequestWriter::find_oldest_unsent() const {
@@ -57,8 +55,6 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
     if (call.is_timed()) [[unlikely]]
       call.record_transmission(builder.get_paced_time(), now);
     call.transmission.record_request(is_first, now - call.submit_time);
-    if (trace::CallTimes* times = trace::find_call({call.request, call.request_bytes}); times && method == 1)
-      *std::find(times->transmitted.begin(), times->transmitted.end() - 1, TimePoint{}) = now;
     call.state = CallState::kRequested;
     call.is_transmitted = true;
     reinterpret_cast<RequestEntry*>(entry)->parameters = call.make_parameters(method_code, now);

@@ -29,9 +29,6 @@ class AckQueue {
   /// Identifies the ack that waits for a call.
   using Serial = std::uint32_t;
 
-  void prefetch_tail() const {
-    if (first_serial_ > 0) __builtin_prefetch(&entries_[entries_.size()], 1);
-  }
   bool empty() const { return entries_.empty(); }
   /// True if a call was added since the latest add_ack.
   bool needs_ack() const { return needs_ack_; }

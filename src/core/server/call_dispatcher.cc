@@ -6,8 +6,6 @@
 #include "crpc/builtin_methods.h"
 #include "wire/frame_decoder.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::detail {
 namespace {
 
@@ -222,11 +220,6 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
     requests.skip_entry();
     ++statistics_.handlers_run;
     const bool has_responded = call_.run_handler(*target.handler, sequence, request);
-    if (trace::CallTimes* times = trace::find_call(request); times && method == 1) {
-      times->arrived = admission_.get_arrival_time();
-      times->read = admission_.get_time();
-      times->prepared = trace::get_time();
-    }
     if (!has_responded) [[unlikely]]
       ++unanswered_count;
     if (requests.is_finished() || !std::less()(state, admitted_end_) || *state != SequenceState::kUnseen ||

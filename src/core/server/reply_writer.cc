@@ -3,8 +3,6 @@
 #include "core/congestion/queue_target.h"
 #include "core/server/thread_context.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::detail {
 namespace {
 
@@ -316,9 +314,6 @@ void ReplyWriter::repeat_answer(std::uint64_t sequence) {
     write_range(sequence, MessageView(answer->get_payload()), {0, channel.get_fragment_bytes()}, true);
   } else {
     context_.server_link.record_repetition(answer->get_entry_bytes(), connection_->backlogged_rate);
-    if (trace::CallTimes* times = trace::find_call(answer->get_payload());
-        times && times->received == TimePoint{})
-      times->repeated = trace::get_time();
     write_entry(RunType::kRepeatedAnswers, sequence, answer->get_kind(), answer->get_payload());
   }
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "crpc/call_trace.h"
 namespace crpc::detail {
 namespace {
 
@@ -83,13 +82,6 @@ void ServerEngine::prefetch_connections(std::span<const ReceivedBatch> batches) 
       const ServerConnection* connection =
           header != nullptr ? connections_.find_connection(header->connection_id) : nullptr;
       if (connection != nullptr) (connection->window.*prefetch)();
-      if (connection != nullptr && connection->held_calls && trace::is_toggled(7)) {
-        if (prefetch == &SequenceWindow::prefetch_block_index) {
-          prefetch_for_write(connection->held_calls.get(), 128);
-          context_.protector.prefetch_keys(connection->channel.keys);
-        } else
-          connection->held_calls->acks.prefetch_tail();
-      }
     }
   }
 }

@@ -38,7 +38,6 @@ struct CallBatch {
   ServingPeriod period = kNotServing;
   Epoch epoch = 0;
   crpc::detail::StageTimes stage_times;
-  TimePoint applied_time;
 };
 
 /// Passes the batches of one socket to the log thread and back, in order and without a lock. Each read of

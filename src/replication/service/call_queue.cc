@@ -5,8 +5,6 @@
 #include "replication/service/resolution.h"
 #include "util/exception_text.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::replication::detail {
 namespace {
 
@@ -69,10 +67,8 @@ inline bool CallQueue::admit_call(ServerCall& call, std::uint64_t max_batches) {
 inline const CallQueue::Binding& CallQueue::find_binding(std::uint64_t connection_id) {
   if (cached_connection_id_ != connection_id) {
     // This is the first call of a received batch, so finish_batch follows.
-    if (!trace::is_toggled(1)) {
-      ring_.prefetch_submission();
-      crpc::detail::prefetch_for_read(&context_.gather_signal, sizeof(context_.gather_signal));
-    }
+    ring_.prefetch_submission();
+    crpc::detail::prefetch_for_read(&context_.gather_signal, sizeof(context_.gather_signal));
     const auto position = bindings_.find(connection_id);
     if (position != bindings_.end()) context_.serving.count_active_connection(position->second.counted_round);
     cached_binding_ = position != bindings_.end() ? position->second : Binding();
@@ -230,7 +226,6 @@ void CallQueue::SocketBatch::take_calls(SocketBatch& other) {
 // Some processors move a modified line to the core that reads it, so the inputs have left this core too. The
 // batch is written again after its answers.
 inline void CallQueue::SocketBatch::prefetch_shared_lines() const {
-  if (trace::is_toggled(1)) return;
   crpc::detail::prefetch_for_write(static_cast<const CallBatch*>(this), sizeof(CallBatch));
   for (const ByteView bytes : submitted_views) {
     crpc::detail::prefetch_for_write(
@@ -282,9 +277,6 @@ void CallQueue::send_answers() {
 }
 
 void CallQueue::answer_batch(const SocketBatch& batch) {
-  if (trace::is_toggled(1))
-    crpc::detail::prefetch_for_read(batch.results.data(),
-                                    std::min(batch.results.size(), kMaxPrefetchedBufferBytes));
   current_batch_ = &batch;
   socket_.set_stage_times(batch.stage_times);
   FieldReader record_results(batch.results.get_view());
@@ -313,12 +305,6 @@ void CallQueue::answer_current_call(ServerCall& call) {
     return context_.serving.refuse_call(call);
   const ByteBuffer& inputs = queued_call.kind == CallKind::kQuery ? batch.queries : batch.records;
   const ByteView input(inputs.data() + queued_call.input_offset, queued_call.input_bytes);
-  if (trace::CallTimes* times = trace::find_call(input)) {
-    times->gathered = batch.stage_times.dispatch_time;
-    times->committed = batch.stage_times.commit_time;
-    times->applied = batch.applied_time;
-    times->answered = trace::get_time();
-  }
   if (queued_call.method != nullptr) [[likely]]
     return queued_call.method->answer_call(call, input, current_result_);
   if (queued_call.kind == CallKind::kOpen) return bind_connection(call);

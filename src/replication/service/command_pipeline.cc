@@ -2,14 +2,12 @@
 
 #include "util/assert.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::replication::detail {
 namespace {
 
 /// While entries are in flight, the next leaves this long after the last. A busy thread is later than that,
 /// so the fixed cost of an entry takes a smaller part of it as the load grows.
-const Duration kGatherInterval = std::chrono::microseconds(trace::read_setting("GATHER", 50));
+constexpr Duration kGatherInterval = std::chrono::microseconds(50);
 /// Otherwise each exchange in the last entry but the first adds this much, up to that interval. So a lone
 /// call leaves at once, and a fast commit does not make a busy shard send many small entries.
 constexpr Duration kGatherDelayPerExchange = std::chrono::microseconds(20);
@@ -134,7 +132,7 @@ void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   const std::size_t batch_count = taken_batches_.size() - first_index;
   if (batch_count == 0) return;
   was_group_full_ = is_full;
-  busy_gather_time_ = is_full ? now : now + (trace::is_toggled(2) ? 3 : 1) * kGatherInterval;
+  busy_gather_time_ = is_full ? now : now + kGatherInterval;
   idle_gather_time_ = std::min(
       busy_gather_time_, now + kGatherDelayPerExchange * static_cast<Duration::rep>(exchange_count - 1));
   const auto first_batch = taken_batches_.end() - static_cast<std::ptrdiff_t>(batch_count);
@@ -219,7 +217,6 @@ void CommandPipeline::finish_group(ByteView records) {
     state_.run_queries(batch.queries.get_view(), group.wall_time, results_);
     batch.results.append_bytes(results_.get_view());
     results_.clear(kMaxRetainedResultBytes);
-    batch.applied_time = trace::shared_trace != nullptr ? trace::get_time() : time_;
     finish_oldest_batch(BatchOutcome::kApplied, remaining_count);
   }
   record_speed(group.call_count);

@@ -9,8 +9,6 @@
 #include "endpoint/event_loop.h"
 #include "util/exception_text.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::replication::detail {
 namespace {
 
@@ -337,8 +335,7 @@ void LogThread::send_request(const Address& peer, Lane lane, const Buffer& reque
 
 void LogThread::send_to_port(const Address& peer, const LogPort& port, PeerRoute* route, Lane lane,
                              const Buffer& request) {
-  static const bool uses_server_thread = trace::read_setting("SENDER", 1) == 2;
-  if (lane != Lane::kEntries || !(sender_peers_ || uses_server_thread)) {
+  if (lane != Lane::kEntries || !sender_peers_) {
     const auto handle_result = [this, route](const CallResult& result) {
       handle_consensus_response(result.share_response(), route);
     };
@@ -348,14 +345,6 @@ void LogThread::send_to_port(const Address& peer, const LogPort& port, PeerRoute
     mailbox_->post_task(
         [this, route, response = result.share_response()] { handle_consensus_response(response, route); });
   };
-  if (uses_server_thread) {
-    host_.get_server().post_task(0, [this, peer, port, request, forward_response](Endpoint& endpoint) {
-      if (!sender_peers_)
-        sender_peers_.emplace(endpoint, shard_service_name_, 12345, make_warning_callback());
-      sender_peers_->send_request(peer, Lane::kEntries, kConsensusMethod, request, forward_response, port);
-    });
-    return;
-  }
   host_.find_sender_thread()->mailbox->post_task([this, peer, port, request, forward_response] {
     sender_peers_->send_request(peer, Lane::kEntries, kConsensusMethod, request, forward_response, port);
   });

@@ -9,8 +9,6 @@
 #include "replication/wire/client_methods.h"
 #include "runtime/thread_group.h"
 
-#include "crpc/call_trace.h"
-
 namespace crpc::replication::detail {
 namespace {
 
@@ -19,7 +17,7 @@ constexpr Duration kStoreStartTimeout = std::chrono::seconds(10);
 constexpr std::size_t kMinThreadCountForSender = 10;
 
 bool has_sender_thread(const ReplicaOptions& options) {
-  return options.server.thread_count >= kMinThreadCountForSender && trace::read_setting("SENDER", 1) == 1;
+  return options.server.thread_count >= kMinThreadCountForSender;
 }
 
 bool is_replication_method(std::uint64_t method) {
