@@ -84,3 +84,39 @@ for 10,000 calls/s, and four take 0.43 to 0.46. That was not built, because anot
 
 `sparse/saturated` has 1.02 times the rate of 5dc1139, and 0.99 with loss, in four alternating runs of 1 s on a busy machine. An earlier deficit of 3 to 6% was confined to the first second after all clients start.
 In that second, p99 is still 90 ms against 52 ms without loss. That fits the slow mode above, which was not confirmed by switching overtaking off.
+
+## The last 1 to 2% against 5dc1139
+
+Separate runs had shown 0.95 to 0.97 of the release's rate for saturated small calls, and 0.89 for requests of 4 KB.
+**Most of that was noise. About 1 to 2% remains in the shapes with few calls per exchange.**
+
+Instructions, by callgrind, in a saturated process. The counts of sends, receives and clock readings per small call are
+those of the release.
+
+| Per call | 5dc1139 | Before | After | Cause |
+|---|---|---|---|---|
+| Server, 7 x 1,024: the ledger's handler | 109 | 121 | 104 | A loop over long padding had been inlined into it |
+| Its dispatch and admission | 100 | 110 | 105 | The admission check was no longer inlined |
+| Client, 4 x 32: completing a call | 176 | 231 | 217 | The wrapper of callbacks was no longer inlined. The rest is not traced |
+| Submitting and writing it | 404 | 446 | 446 | Not traced |
+| Server, 4 KB request: the memory account | | about 600 more | the same | It takes a lock four times, because workers share it |
+
+For timings, four pairs of processes took turns of 25 ms on the same CPUs, by SIGSTOP and SIGCONT. Two ran the release, as
+an A/A control. Cells are the rate relative to the release: the median and the range of 12 runs of 1.6 s, on an idle AMD EPYC
+of family 25.
+
+| Shape | The release again | Before | After |
+|---|---|---|---|
+| 4 x 32 | 0.996 (0.97-1.04) | 0.990 (0.97-1.01) | 0.978 (0.93-1.02) |
+| 7 x 1,024 | 1.004 (0.96-1.07) | 1.016 (0.95-1.06) | 1.021 (0.94-1.08) |
+| One call of 32 B | 1.005 (0.97-1.02) | 0.986 (0.95-1.03) | 0.994 (0.95-1.03) |
+| 4 KB requests | 1.016 (0.93-1.09) | 0.964 (0.93-1.03) | 0.999 (0.92-1.02) |
+| 4 KB responses | 1.010 (0.92-1.03) | 0.962 (0.87-1.03) | 0.978 (0.93-1.05) |
+| One call of 4 KB each way | 1.003 (0.96-1.04) | 0.978 (0.94-1.00) | 0.975 (0.90-1.02) |
+
+Two processes of one build differ by up to 9% even so, which is more than the regressions that had been reported. These
+runs do not resolve the gain of the changes; only the instruction counts show it.
+
+**The p99 on a path that becomes 10 ms longer is no regression.** It had been 34 ms against 18, in three runs. That
+percentile falls among the calls that lose a datagram during the incident, so it varies by whole round trips. In 16
+alternating runs each, it was 20 ms (12 to 25) against the release's 24 ms (13 to 63).
