@@ -59,6 +59,9 @@ They were plain sessions already: their resolver takes over only failed calls. I
 `client/sharded` **misses** the target of 0.85: it had 0.78 and 0.70 of the plain rate on two idle hosts with ten server threads, in five runs each.
 Those runs were not profiled, so the cause is open. The profiles are from a busy host with fewer server threads, where single pairs gave 0.73, 0.91, 0.95 and 1.13.
 
+**Later the miss did not reproduce,** without a change that aimed at it. The same scenario gave 0.94 on a quiet host, in one profiled run, and 0.87 on a contended one, as the median of three. The two profiles differ by 3 points in the kernel,
+and by 1 point for calls that wait in a session's queue. The resolver is not among the first 45 functions.
+
 ## An idempotent call whose server stays down
 
 A model tester found that such a call waited until its deadline and ended as `unknown`, although three other servers answered: it was repeated only when its connection ended.

@@ -87,3 +87,29 @@ The change stays because every commit waits for the source's log thread during a
 
 Of about 150 ms for 80 MB, the chunks take 100 to 115. The rest is fixed: 2 to 25 ms until the primary notices the process, 10 to 15 until the first chunk, and 20 until it is a member. The recipient gets no entries during the copy,
 so under a high load it then has to fetch what has accumulated, which took 120 to 170 ms at 2M calls/s on a contended host. Sending those entries during the copy is untried.
+
+### Where a rebuild's time goes
+
+On a quiet host of family 25, 2 GB at 5M calls/s took 4.8 s: 3.6 s for the chunks, and 1.2 s to apply what had accumulated. The snapshot threads waited for about 80% of the first part.
+In a profiled run, the source's server thread was busy for about 75% of the copy, and the recipient's for 85%. They spent 24% and 16% of that on waking each other, because a transfer of 1 MB earned the spinning time of one call.
+The source's snapshot thread takes another 0.27 ms per MB of the same CPU.
+
+**The limit of this layout** is therefore about 640 MB/s for the chunks without any wake-up, and 480 MB/s with the catching up. The target needs a second CPU for the source, or entries during the copy.
+
+Three changes followed. A message earns 1 us of spinning per KB on both server threads. The source's log thread earns it for entries, which it does not apply meanwhile. And a chunk has room for its header, so that thread no longer copies it.
+
+| 800 MB at 0.5M calls/s, on a busy machine, three alternating runs | MB/s until it is a member |
+|---|---|
+| None | 306, 359, 298 |
+| The server threads spin | 310, 327, 444 |
+| The log thread spins | 243, 413, 360 |
+| All three | 330, 440, 487 |
+
+All three together won each round, but no single change shows a gain, and calls failed in most of these runs, with every variant. **The targets at 5M calls/s were not measured again:** on the host for that, the shard did not hold the load even before the restart.
+There, in one run each, the chunks of 2 GB took 10.3 s before, 4.2 s with all changes, and 2.5 s with only the first.
+
+| Not kept | Result |
+|---|---|
+| A window of 12 chunks | 297 against 264 MB/s with 80 MB, and 384 against 417 with 2 GB, in single quiet runs |
+| The snapshot thread stays on the log thread's CPU | 385 against 264 MB/s with 80 MB, but a factor of 3.3 in p99 instead of 2.8 |
+| Three server threads send the chunks, with 4 threads per backup | On the contended host, 386 against 222 MB/s with 2 GB, and 219 against 273 with 80 MB |
