@@ -63,10 +63,12 @@ class ConsensusHost {
   virtual ~ConsensusHost() = default;
 
   /// Passes `request` to Consensus::handle_request at `peer`, and the response to Consensus::handle_response
-  /// here. Either may be lost, delayed, reordered or duplicated, so a failed call is just dropped. A timeout
-  /// of about 1 s suits every lane. `request` is never modified, and may be the same Buffer for several
-  /// peers.
+  /// here. Either may be lost, delayed, reordered or duplicated, so a failed call is just dropped. `request`
+  /// is never modified, and may be the same Buffer for several peers.
   virtual void send_request(const Address& peer, Lane lane, const Buffer& request) = 0;
+  /// True if a working connection to `peer` is still delivering a request of Lane::kEntries that is older
+  /// than `min_age`. The answer may be one call out of date.
+  virtual bool is_delivering_entries(const Address& /*peer*/, Duration /*min_age*/) { return false; }
   /// Called once per request: mostly inside handle_request, and otherwise after the disk's sync. An empty
   /// `response` refuses a malformed request.
   virtual void send_response(RequestToken token, const Buffer& response) = 0;

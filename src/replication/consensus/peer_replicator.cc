@@ -103,6 +103,11 @@ bool PeerReplicator::needs_heartbeat(std::uint64_t round) const {
 void PeerReplicator::handle_tick() {
   const bool is_waiting = sent_index_ && (!report_.is_matched || report_.received_index < *sent_index_);
   if (!is_waiting) progress_time_ = process_->now;
+  // On a slow path, a repetition would only queue behind the entries that it repeats.
+  const Duration min_age = process_->options.election_timeout / 2;
+  if (process_->now - progress_time_ > min_age &&
+      process_->host.is_delivering_entries(peer_.address, min_age))
+    progress_time_ = process_->now - min_age;
   // Progress alone does not reset the backoff: on a slow link, each message would cause the repetition of a
   // window.
   if (!is_waiting || process_->now - rewind_time_ > kBackoffTimeouts * process_->options.election_timeout)

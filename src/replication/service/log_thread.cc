@@ -206,7 +206,17 @@ TimePoint LogThread::advance_log(TimePoint now) {
   return was_state_lent && !snapshots_.is_state_lent ? TimePoint{} : next_time;
 }
 
+void LogThread::cancel_delayed_entries() {
+  const Duration min_age = options_.election_timeout / 2;
+  server_sender_.cancel_delayed_entries(min_age);
+  if (!sender_peers_) return peers_.cancel_delayed_entries(min_age);
+  host_.find_sender_thread()->mailbox->post_task(
+      [this, min_age] { sender_peers_->cancel_delayed_entries(min_age); });
+}
+
 void LogThread::update_serving_period() {
+  const bool is_primary = consensus_->get_role() == ConsensusRole::kPrimary;
+  if (std::exchange(was_primary_, is_primary) && !is_primary) cancel_delayed_entries();
   pipeline_.end_outdated_period();
   if (!snapshots_.is_state_lent && pipeline_.begin_period()) expiry_.begin_period(state_);
 }
@@ -360,6 +370,16 @@ void LogThread::handle_consensus_response(const Buffer& response, PeerRoute* rou
   if (route != nullptr) route->record_log_port_response(endpoint_.get_time());
   consensus_->handle_response(response);
   request_turn();
+}
+
+bool LogThread::is_delivering_entries(const Address& peer, Duration min_age) {
+  if (server_sender_.is_delivering_entries(peer, min_age)) return true;
+  if (!sender_peers_) return peers_.is_delivering_entries(peer, min_age);
+  std::atomic<bool>& is_delivering = sender_deliveries_[peer];
+  host_.find_sender_thread()->mailbox->post_task([this, peer, min_age, &is_delivering] {
+    is_delivering = sender_peers_->is_delivering_entries(peer, min_age);
+  });
+  return is_delivering.exchange(false);
 }
 
 void LogThread::send_response(RequestToken token, const Buffer& response) {

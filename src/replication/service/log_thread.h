@@ -76,6 +76,7 @@ class LogThread final : private ConsensusHost {
   /// Returns 0 for one backup and 1 for the other.
   std::size_t get_backup_index(const Address& peer) const;
   void handle_consensus_response(const Buffer& response, PeerRoute* route);
+  bool is_delivering_entries(const Address& peer, Duration min_age) override;
   void send_response(RequestToken token, const Buffer& response) override;
   void read_record(StoreRequestId id) override;
   void swap_record(StoreRequestId id, const ShardRecord& expected, const ShardRecord& replacement) override;
@@ -91,6 +92,8 @@ class LogThread final : private ConsensusHost {
   void run_turn();
   /// Returns the time of the next turn. Throws what stops the replica.
   TimePoint advance_log(TimePoint now);
+  /// The entries of a deposed primary would delay its successor's on a slow path.
+  void cancel_delayed_entries();
   void update_serving_period();
   void run_work(const std::function<void()>& work);
   void publish_status(TimePoint now);
@@ -122,6 +125,9 @@ class LogThread final : private ConsensusHost {
   PeerSessions peers_;
   /// Carries Lane::kEntries if the host has a sender thread, and belongs to that thread.
   std::optional<PeerSessions> sender_peers_;
+  /// The latest result of its is_delivering_entries for each peer.
+  std::map<Address, std::atomic<bool>> sender_deliveries_;
+  bool was_primary_ = false;
   /// Carries Lane::kSnapshot, and Lane::kEntries under a load of large commands.
   ServerThreadSender server_sender_;
   std::map<Address, PeerRoute> routes_;

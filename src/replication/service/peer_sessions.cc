@@ -10,7 +10,36 @@ const CallOptions& PeerSessions::get_call_options(Lane lane) {
   static const CallOptions urgent_options{.priority = Priority::kHigh, .wait_for_ready = true};
   static const CallOptions snapshot_options{
       .timeout = std::chrono::seconds(5), .priority = Priority::kHigh, .wait_for_ready = true};
+  // A slow path needs seconds for a window of entries, and one that times out makes the later ones wait.
+  static const CallOptions entry_options{
+      .timeout = std::chrono::seconds(20), .priority = Priority::kHigh, .wait_for_ready = true};
+  if (lane == Lane::kEntries) return entry_options;
   return lane == Lane::kSnapshot ? snapshot_options : urgent_options;
+}
+
+bool PeerSessions::is_delivering_entries(const Address& peer, Duration min_age) const {
+  const auto entry = peers_.find(peer);
+  if (entry == peers_.end()) return false;
+  for (const auto* sessions : {&entry->second.sessions, &entry->second.log_sessions}) {
+    const crpc::detail::ClientSession* core = sessions->at(static_cast<std::size_t>(Lane::kEntries)).core;
+    if (core == nullptr) continue;
+    for (crpc::detail::ClientConnection* connection : core->peer->connections) {
+      if (connection->is_server_answering() &&
+          connection->find_exchange()->get_oldest_submit_time() <= endpoint_.get_time() - min_age)
+        return true;
+    }
+  }
+  return false;
+}
+
+void PeerSessions::cancel_delayed_entries(Duration min_age) {
+  for (auto& [address, peer] : peers_) {
+    if (!is_delivering_entries(address, min_age)) continue;
+    for (auto* sessions : {&peer.sessions, &peer.log_sessions}) {
+      const LaneSession lane = std::exchange(sessions->at(static_cast<std::size_t>(Lane::kEntries)), {});
+      if (lane.session) lane.session.close();
+    }
+  }
 }
 
 const Session* PeerSessions::find_session(Address address, std::uint16_t log_port, Peer& peer, Lane lane) {

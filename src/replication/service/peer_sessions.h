@@ -59,6 +59,11 @@ class PeerSessions {
                     get_call_options(lane), handle_result);
   }
 
+  /// True if a connection that carries entries to `peer` is answering, and has a call older than `min_age`.
+  bool is_delivering_entries(const Address& peer, Duration min_age) const;
+  /// Drops the unsent entries for each peer for which is_delivering_entries is true.
+  void cancel_delayed_entries(Duration min_age);
+
  private:
   struct LaneSession {
     Session session;

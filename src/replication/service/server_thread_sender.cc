@@ -31,6 +31,30 @@ void ServerThreadSender::send_snapshot_chunk(const Address& peer, const Buffer& 
   post_request(0, peer, Lane::kSnapshot, request);
 }
 
+bool ServerThreadSender::is_delivering_entries(const Address& peer, Duration min_age) {
+  bool is_any_delivering = false;
+  for (std::size_t index = 0; index < threads_.size(); ++index) {
+    Thread& thread = threads_[index];
+    if (thread.posted_task_count == 0) continue;
+    std::atomic<bool>& is_delivering = thread.deliveries[peer];
+    is_any_delivering |= is_delivering.exchange(false);
+    context_.server.post_task(index, [&thread, &is_delivering, peer, min_age](Endpoint&) {
+      is_delivering = thread.peers && thread.peers->is_delivering_entries(peer, min_age);
+    });
+  }
+  return is_any_delivering;
+}
+
+void ServerThreadSender::cancel_delayed_entries(Duration min_age) {
+  for (std::size_t index = 0; index < threads_.size(); ++index) {
+    Thread& thread = threads_[index];
+    if (thread.posted_task_count == 0) continue;
+    context_.server.post_task(index, [&thread, min_age](Endpoint&) {
+      if (thread.peers) thread.peers->cancel_delayed_entries(min_age);
+    });
+  }
+}
+
 bool ServerThreadSender::is_blocked(Thread& thread, TimePoint now) {
   if (thread.started_task_count.load(std::memory_order_relaxed) < thread.watched_task_number)
     return now - thread.watch_time > kMaxTaskStartDelay;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 
 #include "crpc/server.h"
 #include "replication/service/log_mailbox.h"
@@ -35,6 +36,10 @@ class ServerThreadSender {
   /// only one backup. Returns false if that half is empty or blocked.
   bool try_send_entries(const Address& peer, std::size_t backup_index, const Buffer& request, TimePoint now);
   void send_snapshot_chunk(const Address& peer, const Buffer& request);
+  /// These two apply the members of PeerSessions on every thread. The first returns the answers to its
+  /// previous call, so a blocked thread counts as not delivering.
+  bool is_delivering_entries(const Address& peer, Duration min_age);
+  void cancel_delayed_entries(Duration min_age);
 
  private:
   struct alignas(64) Thread {
@@ -46,6 +51,8 @@ class ServerThreadSender {
     /// The task that is_blocked waits for, and when it was posted.
     std::uint64_t watched_task_number = 0;
     TimePoint watch_time;
+    /// By peer. The server thread writes only the values.
+    std::map<Address, std::atomic<bool>> deliveries;
   };
 
   /// Unless it returns true, the caller posts a task to `thread`.
