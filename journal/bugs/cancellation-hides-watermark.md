@@ -10,8 +10,11 @@ the answers until the next call or the connection's expiry. No call was affected
 
 **Test.** `CancellationInACallbackLeavesNoAnswerUnreleased` replays the seed.
 
-## A false alarm in the same run
+## Two false alarms in the same runs
 
 Seed 403528337 reported a call as `unavailable` without a silence. The client had given its connection up, and its new HELLOs were unanswered. The fault injector then replayed the old
 connection's answers, which the client could no longer read, and the checker took them for the end of the silence. It now ignores answers on a connection that was silent for
 `give_up_timeout` when the client opened the next.
+
+Seed 405113845 had a call refused as `server_draining` after the last fault. The checker ended the drained process, and made its final calls in the same instant, while that process's refusals
+were still on the link. It now waits for the link's latency first.

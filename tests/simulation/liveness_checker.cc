@@ -41,6 +41,7 @@ void LivenessChecker::check_drains_finish() {
     cluster_.require(is_drained, "liveness", "the drain of m{} does not finish", machine.index);
     cluster_.terminate_process(machine, false);
     machine.node->start();
+    cluster_.run_for(cluster_.latency);  // The last refusals of the drained process are still on their way.
   }
 }
 

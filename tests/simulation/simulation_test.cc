@@ -69,6 +69,10 @@ TEST(SimulationRegressionTest, ReplayedAnswersOfAnAbandonedConnectionEndNoSilenc
   EXPECT_EQ(run_seed(403528337).violation, "");
 }
 
+TEST(SimulationRegressionTest, RefusalsOfADrainedServerArriveBeforeTheFinalCalls) {
+  EXPECT_EQ(run_seed(405113845).violation, "");
+}
+
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
   std::uint64_t previous_digest = 0;
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {
