@@ -69,14 +69,28 @@ Milliseconds from the fault until half, 99% and all of the calls of the next 50 
 With 100,000, 8% of the calls were `unknown` at their deadline, and no run had a second takeover. Before the fixes, single runs had a slowest call of 199 ms with 600 connections, 218 with 1,000,
 252 with 2,000, 461 with 5,000 and 604 with 10,000; with 30,000, 2.4% failed.
 
+Alternating runs of the build before these changes and of the last one, in the same units:
+
+| Connections | Build | Half | All | Failed, of 14 s | Further takeovers |
+|---|---|---|---|---|---|
+| 100 | Before | 78, 76, 76 | 86, 84, 92 | | 0 |
+| 100 | After | 75, 76, 78 | 81, 85, 86 | | 0 |
+| 600, with 100,000 sessions | Before | 109, 106, 107 | 203, 188, 236 | | 0 |
+| 600, with 100,000 sessions | After | 99, 100, 107 | 145, 142, 147 | | 0 |
+| 3,000 | Before | 149, 138, 142 | 357, 539, 498 | | 0 |
+| 3,000 | After | 131, 144, 123 | 422, 468, 304 | | 0 |
+| 100,000 | Before | over 1 s | calls failed until the end | 83%, 81% | 2, 2 |
+| 100,000 | After | over 1 s | no failure after 8.9, 8.8 s | 25%, 17% | 0, 0 |
+
 ## What limits it
 
 **The target holds for every connection up to about 100, and for 99% of the calls up to about 300.** Two things limit it, and both are in the wire format or in loss recovery.
 
 1. **One key exchange per connection.** Each side needs 110 us. Ten server threads could make 90,000 per second, which would allow 4,500 connections in the 50 ms after the election, and 100,000 in 1.1 s.
-   The runs make 14,000 to 20,000 per second, also at their start, with the client's threads saturated.
+   The runs make 14,000 to 20,000 per second, also at their start, with the client's threads saturated. A guess was contention for OpenSSL's locks. It explains little: a side took 105 us alone, 191 to 209 us on
+   16 threads, and 160 to 171 us in 16 processes. A busy server thread gives key exchanges [a third of its time](handshake.md#bounding-the-work), which at 200 us would be 17,000 per second. That fits, but was not tested.
 2. **Losses on a new connection.** Its probes are spaced by the delay of its handshake, and by the server's number of clients. A takeover has about eight datagrams per connection, so 600 connections lose about 50.
-   That is the difference between 110 ms without loss and 163 to 252 ms with it.
+   That is the difference between 110 ms without loss and 142 to 252 ms with it.
 
 The remedy for both is to send the calls on the connection that a client already has to the backup, or to resume with a ticket and without X25519. The first needs connections that can move between peers in the core,
 and the second a new handshake. Neither was built. `LastOfManyConnectionsHasAGapOfAtMost100Milliseconds` is the expected failure.

@@ -30,7 +30,19 @@ starts the timeout again, so connections still accumulate if every new primary i
 
 ## Runs
 
-The replica that survives all incidents gains a few MB at some of them, less and less often. Its mappings suggest the cache of large blocks and malloc's arenas, which keep their peaks. To exclude a leak per takeover, a
-separate run had 228 incidents and 270 takeovers in 100 s, without large requests. That replica stayed between 38 and 41 MB from the 24th incident on. The client grew by 2 MB, which was not traced; it stayed flat in the hour.
+| Run | Calls | Failed small calls | Audit | Growing series | RSS of the surviving replica, by quarter | Of the second shard's replicas | Of the client | Directories |
+|---|---|---|---|---|---|---|---|---|
+| After the fix; peaks | 374M, from 1,446 clients | 0 | Clean | 0 | 94, 102, 108, 114 MB | 59 to 71, and finally 62 to 75 MB | 74, 66, 67, 70 MB | 345 MB throughout |
+
+Large requests are not replicated calls, so 8 of them ended `unknown` at a takeover. Descriptors and threads were constant. The longest gap was 176 ms, on a busy machine.
+
+**The replica that survives all incidents was not flat,** although it passed the check: it gains a few MB at some of them. Two faster runs looked for a leak per incident.
+
+| Run | That replica's RSS | The client's |
+|---|---|---|
+| 228 incidents in 100 s, without large requests | 37 MB after 12, and 38 to 41 MB from then on | 25 to 27 MB, still rising slowly |
+| 312 incidents in 7 minutes, with them | 60 MB after 12, 67 after 24, 76 after 72, and 77 to 78 MB from 108 on | 60 to 63 MB, flat from 216 on |
+
+Two thirds of that growth were in mappings outside malloc's arenas. That fits the cache of large blocks, which keeps its peak, up to 256 MiB: each incident lets large requests pile up. The 24 incidents of an hour end before the plateau.
 
 etcd's data grows by 3 MB per hour, and its RSS with it. The replicas compact at 200,000 revisions, which these two shards would reach after a day, so the run does not show that bound.

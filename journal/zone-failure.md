@@ -6,7 +6,7 @@ etcd's election timeout is 100 ms, its data is in memory, and 1% of crpc's datag
 
 ## The replicas made etcd collapse
 
-The first run ended because `crpc cluster status` got no answer from any member, not even to its SYNs. A second reproduced that, and so did the only run with 400 shards.
+The first invocation ended because `crpc cluster status` got no answer from any member, not even to its SYNs. One of two more reproduced that, and so did the only one with 400 shards.
 The output does not show in which phase each collapse began.
 
 Two layers repeated requests. The HTTP client sent about 17 copies of a request within its 2 s, each on a new connection. Above it, a replica submitted the same request again
@@ -23,7 +23,7 @@ which kept it slow. The [first design](configuration-stores.md#etcd) had counted
 | Keepalives every 20 s instead of 5 | With 1,200 replicas they would be 480 requests per second | |
 | Above 100 shards, a replica reads its record every 10 ms per shard | etcd took one core for 306 replicas, and so would take four for 1,200. It takes 1.1 to 1.2 | |
 
-The changes were not run apart on processes. The first two have tests that count requests. Together they ended the collapses: 3 of 4 invocations before, none since.
+The changes were not run apart on processes. The first two have tests that count requests. Together they ended the collapses: 3 of 4 invocations before, and none in the 11 runs since.
 
 The last one departs from the design's "about once a second". Safety never depended on the poll, and a message that mentions a newer record still causes a read at once.
 The price is that a lost store shows in `store_error` later: after up to 4 s with 400 shards, and 41 s with 4,096.
@@ -48,9 +48,11 @@ swap had landed. *Success* is the first response to the client.
 | 102 | The same | After | 999 | 1,219, 1,253, 1,255 | 1,229, 1,264, 1,264 | 1,265 | 1,012 |
 | 400 | Leader | After | 152 | 194, 238, 281 | 306, 323, 384 | **374** | 5,950 |
 | 400 | Leader, election timeout 1 s | After | 1,034 | 1,097, 1,187, 1,236 | 1,141, 1,216, 1,263 | 1,258 | 5,321 |
+| 400 | Leader | After | 107 | 185, 248, 274 | 285, 301, 308 | **394** | 5,846 |
 
-No call failed or stayed unknown, and every audit was clean. One run had a takeover too many: the last with 400 shards, whose replicas kept 20 of their 23 CPUs busy even before the fault.
-Those runs have an `election_timeout` of 120 ms, and so a target of 370 ms. Their median latency was 16 to 20 ms, so they measure the machine more than the protocol.
+No call failed or stayed unknown, and every audit was clean. No run with 102 shards had a takeover too many. Those with 400 had 0, 1 and 3, but their replicas kept 20 of their 23 CPUs busy even
+before the fault. They have an `election_timeout` of 120 ms, and so a target of 370 ms. Their median latency was 7 to 20 ms, and shards without a takeover had gaps of 300 to 340 ms,
+so they measure the machine more than the protocol.
 
 | Phase, 102 shards | Time | What the replicas do |
 |---|---|---|

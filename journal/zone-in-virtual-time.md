@@ -10,11 +10,15 @@ The times are milliseconds from the fault until half, 90% and the last of the 13
 |---|---|---|---|---|---|---|
 | Seed 1, store outage of 150 ms | 152, 153, 158 | 156, 157, 163 | 163, 167, 188 | 183 | 12 | 120 |
 | Seed 1, before the changes to the client | 222, 236, 242 | 225, 239, 247 | 238, 250, 266 | 264 | 10 | 90 |
+| Seed 1 | 222, 232, 242 | 225, 236, 246 | 232, 245, 295 | 280 | 16 | 110 |
+| Seed 2 | 222, 236, 242 | 225, 239, 245 | 233, 246, 279 | 265 | 12 | 110 |
+| Seed 3 | 222, 236, 247 | 226, 238, 250 | 234, 245, 259 | 259 | 12 | 100 |
 
 No run had a violation, a failed call among about 440,000, or a takeover too many. **The target of 300 ms is met.**
 
 The first row flatters: its outage ended just before the third attempt of the swap, which repeats every 50 ms. The default is now 160 ms, just after it. The wait for the next attempt is
-then the largest part after the outage itself. Sealing takes 3 to 5 ms, and the slowest client of a shard another 10 to 20 ms.
+then the largest part after the outage itself: a swap follows a vote, and by then the votes are 25 to 75 ms apart. The client of etcd repeats a swap by itself, and does not have that wait.
+Sealing takes 3 to 5 ms, and the slowest client of a shard usually another 10 ms, and up to 50 ms.
 
 **What it cannot show.** The simulated store has no queue, so it missed [the collapse of etcd](zone-failure.md#the-replicas-made-etcd-collapse), which real processes found in their first run.
 Clients take no CPU time, and the rate is far below the 5M calls/s of a real shard.
