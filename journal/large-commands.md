@@ -76,3 +76,10 @@ Two equal streams of fragments fill 10 Gbit/s at about 535 MB/s. In each earlier
 
 They make 4.6M calls/s against 12.5M, in one quiet run, so the target of 50% is still missed. Protocol Buffers has about a third of the log thread, or 75 ns per call, which is as much as a whole compact command.
 Each backup must parse too, and serialize the result for its completion record, so moving that work off the primary's log thread would not raise the rate. Waking the endpoint threads has another 9%.
+
+## Under random faults
+
+The workload of `crpc-simulate --replication` probably never logs enough for this route. With 7 MB/s of large requests, 1,200 seeds sent 93,000 entries over it, and none broke a promise. Three failed calls as an overload
+after the recovery. Their sessions had four slots, and they pass with the default slots, which `KeepsThePromisesUnderALoadOfLargeCommands` therefore uses.
+
+Entries and their acknowledgements can now wait behind clients' calls, which the design forbade. Heartbeats stay on the log thread, so that can delay commits, and is not taken for silence.

@@ -19,6 +19,16 @@ constexpr Duration kRecoveryTimeout = seconds(10);
 /// From then on, every call must succeed. A client may have to search for replicas that have moved.
 constexpr Duration kClientRecoveryTime = milliseconds(100);
 
+/// About 7 MB/s of requests, which sessions with four slots could not carry on a lossy path.
+void use_large_commands(WorkloadOptions& options) {
+  options.client_count = 1;
+  options.mean_burst_interval = milliseconds(10);
+  options.max_burst_size = 16;
+  options.large_share = 0.8;
+  options.max_large_bytes = 30'000;
+  options.session.slot_count = 0;
+}
+
 class ReplicationScenario {
  public:
   ReplicationScenario(std::uint64_t seed, std::FILE* trace, bool isolated_endpoints)
@@ -26,12 +36,13 @@ class ReplicationScenario {
         generator_(seed),
         simulation_({.seed = seed, .isolated_endpoints = isolated_endpoints}) {}
 
-  simulation::SeedResult run_scenario() {
+  simulation::SeedResult run_scenario(bool has_large_commands = false) {
     const crpc::testing::LinkOptions link = draw_link();
     simulation_.set_default_link(link);
     const testing::ClusterOptions cluster_options = draw_cluster_options();
     BankCluster cluster(simulation_, cluster_options);
-    const WorkloadOptions workload_options = draw_workload_options();
+    WorkloadOptions workload_options = draw_workload_options();
+    if (has_large_commands) use_large_commands(workload_options);
     BankWorkload workload(simulation_, cluster.get_machines().get_seeds(), kBankService,
                           cluster.get_shard_count(), workload_options);
     FaultSchedule faults(
@@ -182,4 +193,9 @@ crpc::simulation::SeedResult crpc::simulation::run_replication_seed(std::uint64_
 
 crpc::simulation::SeedResult crpc::simulation::run_replication_seed_without_isolation(std::uint64_t seed) {
   return replication::test::ReplicationScenario(seed, nullptr, /*isolated_endpoints=*/false).run_scenario();
+}
+
+crpc::simulation::SeedResult crpc::simulation::run_replication_seed_with_large_commands(std::uint64_t seed) {
+  return replication::test::ReplicationScenario(seed, nullptr, /*isolated_endpoints=*/true)
+      .run_scenario(/*has_large_commands=*/true);
 }

@@ -9,5 +9,7 @@ namespace crpc::simulation {
 SeedResult run_replication_seed(std::uint64_t seed, std::FILE* trace = nullptr);
 /// The same without SimulationOptions::isolated_endpoints, which must make no difference but in speed.
 SeedResult run_replication_seed_without_isolation(std::uint64_t seed);
+/// The same faults under a load of large commands, whose entries the server's threads send.
+SeedResult run_replication_seed_with_large_commands(std::uint64_t seed);
 
 }  // namespace crpc::simulation

@@ -15,6 +15,11 @@ TEST_P(ReplicationSeedTest, KeepsThePromisesUnderRandomFaults) {
         << "crpc-simulate --replication --trace --seed " << seed;
 }
 
+TEST_P(ReplicationSeedTest, KeepsThePromisesUnderALoadOfLargeCommands) {
+  for (const std::uint64_t seed : {2 * GetParam(), 2 * GetParam() + 1})
+    EXPECT_EQ(run_replication_seed_with_large_commands(seed).violation, "") << seed;
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationSeedTest, ::testing::Range<std::uint64_t>(0, 5));
 
 TEST(ReplicationSeedReplayTest, SameSeedGivesTheSameDatagrams) {
