@@ -461,7 +461,7 @@ f66760e, with and without names, authenticate a new client to a server of f66760
 
 ## 1,000 machines at 17fb9af
 
-[The manual](../docs/fleet.md) has the method. Starting the machines took 11 minutes and more than half of the run's allotted processor
+[The manual of that time](fleet-figures-of-protocol-2.md) has the method. Starting the machines took 11 minutes and more than half of the run's allotted processor
 time, so each case had one or two trials instead of three. Cells list the trials in order. Rates of calls come from all servers, and the rest
 from 573 clients.
 

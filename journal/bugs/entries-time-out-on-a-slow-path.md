@@ -1,6 +1,6 @@
 # A backup behind a slow path stayed behind, and two of them stopped their shard
 
-**Found** on [500 machines](../where-the-time-goes.md), with an election timeout of 500 ms. Seconds after the load had ended, 11 to 14% of the shards still had a backup that lacked entries. A few shards committed
+**Found** on [500 machines](../where-the-time-goes.md), with an election timeout of 500 ms. Seconds after the load had ended, 7 to 14% of the shards still had a backup that lacked entries. A few shards committed
 nothing after their second second, although all their heartbeats were answered. No update was lost.
 
 **Cause.** A primary has up to 8 MB of entries in flight to a backup, as calls with a timeout of 1 s. A machine whose host withheld half of its time needed longer, so the later calls timed out. The primary repeats entries
@@ -22,8 +22,10 @@ In virtual time, 4 MB of commands cross links of 8 Mbit/s, which takes 4.4 s wit
 
 | 500 machines, 30.5M calls | Shards with a lagging backup at the end | Failed calls |
 |---|---|---|
-| Before | 22, 28 | 129,567; 74,143 |
-| After | 0, 0 | 84; 1,729 |
+| Before | 22, 28, 14 | 129,567; 74,143; 117,453 |
+| After | 0 in five runs | 84; 1,729; 11; 0; 866 |
+
+The first two runs after the fix lacked its part for large commands, which this load does not use.
 
 **Failed attempt.** Entries of large commands leave from the server's threads. Leaving those at 1 s, to touch less code, took 26.8 s in one of the cases.
 

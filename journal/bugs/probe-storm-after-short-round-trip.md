@@ -2,6 +2,7 @@
 
 Found in the measurement on 1,000 machines, where 1% loss cost 18 to 25% of the rate and [probes rose](../fleet.md#the-rate-under-loss-on-20-machines) from 0.5% of the calls to 5%.
 The suspect was the server's overtaking. **Those machines were not measured again,** so it is not shown that this fix removes their miss.
+On [500 machines](../where-the-time-goes.md#loss-on-a-fleet) it removes the probes, but they cost only 4 to 6% there.
 
 ## How it shows on one machine
 

@@ -33,6 +33,9 @@ alternating runs of each.
 
 Rule 1 also made rare callers notice a dead primary up to 500 ms late, and [was amended](../many-connections.md#a-regression-in-the-detection-of-a-dead-primary).
 
+Rule 1 as first written also delayed takeovers among hundreds of rare callers, whose connections probe so seldom that they count as silent only after up to 500 ms. That benchmark does not show it.
+26bbbae7 corrects it: a call is also stalled after 30 ms with an unanswered probe.
+
 **Not kept.** A later and rarer refresh of the addresses, 75 ms per shard, gained nothing. A delay that doubled after each needless watch was tried only on one-core machines, where every variant collapsed.
 It would also lengthen the next real gap.
 
