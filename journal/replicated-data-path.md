@@ -235,6 +235,9 @@ Simulated commands of 1,000 B that cost nothing to apply overloaded the primary'
 The backlog now includes the uncommitted entries, timed by the oldest of them. Their first 128 KiB do not count, so that a round trip or a slow sync alone refuses nothing. In the last row a full entry takes about a quarter of
 the timeout to send, and 9% of the calls still end as `unknown`. I had also expected a queue before the log thread, and timed whole turns for it. Over 12 cases that changed the goodput by 3% at most, so it was dropped.
 
+`CallsWithShortTimeoutsAreRefusedBeforeTheyEnterTheLog` is the expected failure for that row. It was written after [the server's threads began to send entries](large-commands.md), and has 1.7% `unknown` in 1 s, or 1.2% in 3 s.
+The difference from 9% was not traced.
+
 The takeover of the benchmark above was probably a handover: the primary's commits were slow for 2 s. A primary cannot tell an overload from a bad link of its own, so that first handover stays. Its heartbeats now state the
 reason, and a successor that is slow too stays for 1,200 election timeouts, as long as its entries progress. Before, the role would have moved every 2 s.
 

@@ -13,6 +13,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A member that was being replaced could not recover its shard](replaced-member-cannot-recover.md)
 - [Stored responses block a former primary's log (open)](stored-responses-block-the-log.md)
 - [A slow copy never finishes with a small `max_log_bytes` (open)](slow-copy-never-finishes.md)
+- [A backup that gets no entries counts as healthy (open)](stuck-backup-counts-as-healthy.md)
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)
 - [A backup behind a slow path stayed behind, and two of them stopped their shard](entries-time-out-on-a-slow-path.md)
 - [The reconnections of a takeover keep slow replicas overloaded](reconnections-collapse-a-shard.md)
