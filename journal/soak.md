@@ -33,10 +33,11 @@ starts the timeout again, so connections still accumulate if every new primary i
 | Run | Calls | Failed small calls | Audit | Growing series | RSS of the surviving replica, by quarter | Of the second shard's replicas | Of the client | Directories |
 |---|---|---|---|---|---|---|---|---|
 | After the fix; peaks | 374M, from 1,446 clients | 0 | Clean | 0 | 94, 102, 108, 114 MB | 59 to 71, and finally 62 to 75 MB | 74, 66, 67, 70 MB | 345 MB throughout |
+| At 26bbbae7; medians | 375M, from 1,457 clients | 0 | Clean | 0 | 76, 96, 98, 99 MB | 56 to 61, and finally 58 to 75 MB | 63, 65, 66, 66 MB | 345 MB from the second quarter on |
 
-Large requests are not replicated calls, so 8 of them ended `unknown` at a takeover. Descriptors and threads were constant. The longest gap was 176 ms, on a busy machine.
+Large requests are not replicated calls, so 8 and 4 of them ended `unknown` when their connection did. Descriptors and threads were constant. The longest gaps were 176 and 114 ms, on a busy machine.
 
-**The replica that survives all incidents was not flat,** although it passed the check: it gains a few MB at some of them. Two faster runs looked for a leak per incident.
+**The replica that survives all incidents was not flat in the first of them,** although it passed the check: it gains a few MB at some of them. Two faster runs looked for a leak per incident.
 
 | Run | That replica's RSS | The client's |
 |---|---|---|
@@ -45,4 +46,4 @@ Large requests are not replicated calls, so 8 of them ended `unknown` at a takeo
 
 Two thirds of that growth were in mappings outside malloc's arenas. That fits the cache of large blocks, which keeps its peak, up to 256 MiB: each incident lets large requests pile up. The 24 incidents of an hour end before the plateau.
 
-etcd's data grows by 3 MB per hour, and its RSS with it. The replicas compact at 200,000 revisions, which these two shards would reach after a day, so the run does not show that bound.
+**etcd is not flat.** Its data grows by 3 MB per hour, and its RSS by about 20 MB, which is just within the check's slack. The replicas compact at 200,000 revisions, which these two shards would reach after a day, so the run does not show that bound.
