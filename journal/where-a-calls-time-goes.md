@@ -89,6 +89,32 @@ Sending the entries from an endpoint thread was built too. Its only runs were on
 219 s, where it was overloaded at 5M calls/s. So were the other variants in most runs, and the release in all three. It
 would also let one blocked handler stall every commit, so it was not measured again.
 
+## Again at 8c0bdd55
+
+Another host of family 25, with the prefetches always on. Cells are medians of three alternating runs of 3 s. The shard's p99
+was 6.3, 5.5 and 3.6 ms, and that of one server 1.4, 1.2 and 1.4 ms. Untraced runs of 10 s there had
+[2.7 ms](figures-of-the-frozen-commit.md).
+
+| Microseconds | Shard: typical call | Slowest 1% | One server: typical call | Slowest 1% |
+|---|---|---|---|---|
+| The generator; the client's queue and batch delay | 21; 720 | 65; 1,065 | 33; 471 | 141; 946 |
+| Recovery of a lost request; response | 2; 2 | 146; 63 | 2; 2 | 56; 57 |
+| Kernel, both ways | 36 | 47 | 34 | 49 |
+| Wait in the server's socket | 207 | 2,304 | 84 | 210 |
+| Prepare; wait for the entry | 4; 30 | 4; 68 | 6 | 7 |
+| Commit; Apply | 114; 18 | 1,455; 26 | | |
+| Wait for the endpoint thread, and Respond | 71 | 355 | | |
+| The client's socket and callback | 29 | 67 | 40 | 81 |
+| **Total** | **1,252** | **6,954** | **673** | **1,557** |
+
+Here 16 to 38% of the slowest calls met a stall of the log or sender thread, and 32 to 66% waited longest in the socket.
+A long poll of an endpoint thread is catching up: it takes 0.8 ms, sends held answers for half of that, and reads 21 batches.
+With 1% of idle time, the threads probably need many milliseconds to make up for one stall.
+
+Four more variants took turns of 50 ms, in one run each. None changed p50 by over 4%, and the episodes above hide any change
+of p99: looking at four threads per round for work to steal; stealing after 300 us instead of 50; reading at most five batches
+at once; and prefetching a connection's queue of acks and its keys.
+
 ## What stands in the way
 
 1. **Two of twelve threads serve the log.** Calls take 6 to 7 of the 10 that remain, whatever the batch size, so the batch
