@@ -180,6 +180,7 @@ Four reproducers had failed before without an explanation. Each ran five times w
 
 So the failures of `transfers-delay-many-callers` are the host's: its control fails as well. In the failed run of `load-b7-when-all`, the rate without loss had halved too, and the release's
 failure coincided with that mistake. But with a delay of 1 ms, its medians were 0.89 to 0.91 against the release's 0.95 to 0.98, in all five rounds.
+Two forgotten processes of the tester used 9% of a core, with priority, on three of the reserved CPUs during all these runs and the final check.
 
 ## Runs before the last fix
 
