@@ -7,6 +7,13 @@
 namespace payments {
 namespace {
 
+/// The whole crash test takes over five minutes per seed under a sanitizer. Each step then gets one seed.
+#ifdef PAYMENTS_HAS_SANITIZER
+constexpr bool kIsShortened = true;
+#else
+constexpr bool kIsShortened = false;
+#endif
+
 using namespace std::chrono_literals;
 using Balances = Deployment::Balances;
 
@@ -41,7 +48,7 @@ bool check_crash_at_step(Deployment& deployment, std::uint32_t victim, std::size
   });
   const auto first_result = deployment.run_transfer(transfer);
   deployment.simulation.set_send_filter({});
-  deployment.simulation.run_for(5s);
+  if (!kIsShortened || !first_result.is_ok()) deployment.simulation.run_for(5s);
 
   const Balances transferred{-250, 250};
   const Balances balances = deployment.read_balances();
@@ -57,8 +64,8 @@ bool check_crash_at_step(Deployment& deployment, std::uint32_t victim, std::size
 TEST_P(PaymentsCrashTest, CrashAtEveryStepKeepsTheSumOfBalances) {
   for (const bool crashes_frontend : {false, true}) {
     for (std::uint32_t victim = 0; victim < 5; ++victim) {
-      // The five seeds divide the steps only for the crash of a whole shard.
-      const bool divides_steps = victim > 2;
+      // The five seeds divide the steps for the crash of a whole shard.
+      const bool divides_steps = kIsShortened || victim > 2;
       for (std::size_t step = divides_steps ? GetParam() - 1 : 0; !HasFailure();
            step += divides_steps ? 5 : 1) {
         SCOPED_TRACE(::testing::Message() << "victim " << victim << ", step " << step << ", crashes_frontend "
