@@ -34,6 +34,19 @@ of the others. **The headline is missed, and these runs show no gain in it:** th
 | `sessions` | 18 and 442 B, no failure | Met |
 | No worse than the release | See below | Missed by up to 4% |
 
+## The disturbed rows, on a second host
+
+The page's rows with ‡ ran again on another host of family 25. That was more contended: its vCPUs waited for 77 s in 120 s.
+So the page keeps the first series, and these rows still have no figure from a quiet host.
+
+| Three runs | Results |
+|---|---|
+| A shard at 2M calls/s, p99 in ms | 6.0, 55, 10 |
+| At 5M, without distance; with 1 ms | 73, 306, 6.0; one run with 7% failures, 124, 161 |
+| Data directories at 4M | 386, 369, 520, with 0.03 to 0.14% failures |
+| Incast of small calls, goodput into 1 thread; 12 threads | 94, 93, 88%; 94, 81, 90% |
+| Incast at 10 Gbit/s | 53, 52, 54% |
+
 ## Against the release
 
 `replicated/full`, unreplicated, has the release's p99, and 1.03 times its p99.9, in five runs. The earlier 1.12 does not repeat.
