@@ -26,7 +26,7 @@ each snapshot. The second shard showed it too: one takeover on the busy machine 
 | **Backups count the served time too** | Chosen. Each replica notes the highest handle at every change of the epoch, and the time in which it was a current member of a serving shard. A new primary continues from those notes. |
 
 This departs from the design's "the present primary". The guarantee is the same: outcomes are kept for at least `resolution_timeout` of service. A replica that restarts or reads a snapshot has no notes, and
-starts the timeout again, so connections still accumulate if every new primary is under 5 minutes old.
+starts the timeout again, so connections still accumulate if every new primary is under 5 minutes old (`ConnectionsExpireAlthoughEveryNewPrimaryHasJustRestarted`, an expected failure).
 
 ## Runs
 
