@@ -147,7 +147,9 @@ Attachments through generated stubs and a gateway passed 37,600 calls at boundar
 | Missed the recovery limit; the control passed | `long-timeouts`, at its start (control 6.8, 57); `routing` 2.4, 36 (7.2, 60); `hang-tasks` 7.5, 4 (9.7, 9) |
 | **Missed it in the control too** | `overload-faults` 12.4, 48 (9.8, 36); `overload-drain` 19.6, 12 (13.1, 12) |
 
-The runner does not name the workload that had no success, and the cause was not traced. It may be the known issue of [a host that is short of CPU](bugs/hang-recovery-under-cpu-shortage.md).
+The runner does not name the workload that had no success. A developer then read the records of those two controls. In both, the slowest workload of the late client was the one with a single call of up to 4 MB at a time:
+it took 6.1 s in `overload-drain`, and in `overload-faults` 23 of 28 calls timed out or were refused as overloaded. That is the symptom of the known issue of [a host that is short of CPU](bugs/hang-recovery-under-cpu-shortage.md).
+Streams took up to 4.6 s. The cause was not traced further.
 With the library of ba855cdc, the same seed and reserved CPUs, `overload-drain` missed the limit too (13.3, 12), and `overload-faults` passed (18.6, 60). Without the Python client, both passed there
 (25.5, 16; 23.3, 54). So the first is no regression, and one run cannot tell whether the second is. Before the last fix, short runs of `api`, `mixed` and `upgrade` passed.
 
