@@ -20,19 +20,20 @@ class LargeCommandTest : public ShardFixture {
       for (std::size_t index = 0; index < 20'000 / command_bytes; ++index) {
         std::string command = std::to_string(submitted_count_++);
         command.resize(command_bytes, 'x');
-        get_replica(0).submit_command(kAppendMethod, as_bytes(command),
-                                      [this](const CallResult& result) { success_count_ += result.is_ok(); });
+        get_replica(0).submit_command(
+            kAppendMethod, as_bytes(command),
+            [count = success_count_](const CallResult& result) { *count += result.is_ok(); });
       }
-      const std::size_t previous_count = success_count_;
+      const std::size_t previous_count = *success_count_;
       simulation.run_for(100us);
       longest_gap = std::max(longest_gap, simulation.get_time() - commit_time);
-      if (success_count_ > previous_count) commit_time = simulation.get_time();
+      if (*success_count_ > previous_count) commit_time = simulation.get_time();
     }
     return longest_gap;
   }
   /// Every command has succeeded, and each of `replica_indexes` has applied them once and in order.
   void expect_all_commands(std::initializer_list<std::size_t> replica_indexes) {
-    ASSERT_TRUE(simulation.run_until([this] { return success_count_ == submitted_count_; }));
+    ASSERT_TRUE(simulation.run_until([this] { return *success_count_ == submitted_count_; }));
     for (const std::size_t replica_index : replica_indexes) {
       const std::vector<std::string>& items = get_state(replica_index).items;
       ASSERT_TRUE(simulation.run_until([&] { return items.size() == submitted_count_; }));
@@ -44,7 +45,8 @@ class LargeCommandTest : public ShardFixture {
   }
 
   std::size_t submitted_count_ = 0;
-  std::size_t success_count_ = 0;
+  /// Unfinished commands complete when the base class destroys their replica.
+  std::shared_ptr<std::size_t> success_count_ = std::make_shared<std::size_t>();
 };
 
 TEST_F(LargeCommandTest, AllServerThreadsSendTheEntries) {
