@@ -144,6 +144,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 
 ## Addresses, names and failover
 
+- [Open: a balanced session failed two calls as `redirected` after an outage](redirect-after-outage.md)
 - [A `Client` kept memory for every `MutableServerName`](client-keeps-mutable-names.md)
 - [After a failover, no large call succeeded for 30 s](dead-connection-holds-credits.md)
 - [Calls to one dead server filled the endpoint's queue](dead-server-fills-queue.md)
