@@ -8,7 +8,7 @@
 namespace crpc::simulation {
 namespace {
 
-// About one seed in 300,000 fails. A change to the timing of datagrams can make this one pass.
+// About one seed in 250,000 fails. A change to the timing of datagrams can make this one pass.
 TEST(KnownIssueRouting, BalancedSessionFollowsARedirectAfterAnOutage) {
   const std::string violation = run_routing_seed(407'864'523).violation;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "fails without faults: redirected");
