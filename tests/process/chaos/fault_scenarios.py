@@ -25,6 +25,9 @@ class Scenario:
     forbidden_counts: str = ""
     concurrency: int = 3
 
+    def needs_old_release(self) -> bool:
+        return bool({"mixed", "upgrade"} & set(self.options.split()))
+
 
 def combine(actions: str, targets: Iterable[str]) -> list[tuple[str, str]]:
     return list(itertools.product(actions.split(), targets))
@@ -56,6 +59,9 @@ SHARD_STATUSES = "timeout unavailable queue_full server_overloaded"
 UNAUDITED_SHARD_COUNTS = "takeovers outcomes_unknown resolved_executed updates_verified bulk_calls_ok"
 TAP_COUNTS = "audited_datagrams replica_audited_datagrams"
 SHARD_COUNTS = f"{UNAUDITED_SHARD_COUNTS} {TAP_COUNTS} slot_limit_reached"
+# The second restart of a replica rebuilds or replays what the current release has written.
+SHARD_UPGRADE = 2 * combine("terminate", REPLICAS) + combine("terminate", ["closed-loop"])
+UPGRADE_COUNTS = "upgrades takeovers updates_verified bulk_calls_ok"
 
 SERVERS = api_cluster.SERVER_FLAGS
 FIRST_SERVERS = ["first0", "first1"]
@@ -83,6 +89,15 @@ SCENARIOS = {
     "shard-restarts": Scenario(ShardCluster, 3 * combine("terminate", REPLICAS), "unordered long_timeouts",
                                "", f"takeovers updates_verified {TAP_COUNTS}", "outcomes_unknown",
                                concurrency=6),
+    "shard-upgrade": Scenario(ShardCluster, SHARD_UPGRADE, "upgrade long_timeouts", "", UPGRADE_COUNTS,
+                              "outcomes_unknown", concurrency=2),
+    "shard-upgrade-on-disk": Scenario(ShardCluster, SHARD_UPGRADE, "upgrade long_timeouts disks etcd", "",
+                                      UPGRADE_COUNTS, "outcomes_unknown", concurrency=2),
+    "shard-cold-upgrade": Scenario(ShardCluster, 2 * combine("kill_shard", shard_cluster.OLD_NODES),
+                                   "upgrade disks", SHARD_STATUSES, UPGRADE_COUNTS, "resolved_unknown",
+                                   concurrency=1),
+    "shards-mixed": Scenario(ShardCluster, SHARD_FAULTS, "mixed", SHARD_STATUSES,
+                             f"{UPGRADE_COUNTS} outcomes_unknown resolved_executed", "resolved_unknown"),
     "api": Scenario(ApiCluster, API_FAULTS, "abandons_calls small_limits", ROUTING_STATUSES,
                     f"{ABANDON_COUNTS} partition_drops late_copies"),
     "long-timeouts": Scenario(ApiCluster, API_FAULTS, "", ROUTING_STATUSES, f"{API_COUNTS} outcomes_unknown"),

@@ -98,6 +98,9 @@ class FaultInjector:
             elif fault.action == "pause":
                 with cluster.nodes[fault.target].pause_process():
                     time.sleep(fault.seconds)
+            elif fault.action == "kill_shard":
+                assert isinstance(cluster, ShardCluster)
+                cluster.restart_shard(fault.target, signal.SIGKILL, fault.seconds)
             elif fault.action in DISK_FAULTS:
                 assert isinstance(cluster, ShardCluster)
                 cluster.replace_disk(fault.target, fault.action == "old_disk", fault.seconds)

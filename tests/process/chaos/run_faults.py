@@ -33,7 +33,7 @@ def parse_settings() -> Settings:
     parser.add_argument("--binary-directory", type=Path, help="holds crpc-ledger and the chaos programs",
                         default=Path(__file__).resolve().parents[3] / "build/release/bin")
     parser.add_argument("--old-binary-directory", type=Path,
-                        help="holds the crpc-ledger of an earlier release, for `mixed` and `upgrade`")
+                        help="holds crpc-ledger and crpc of an earlier release, for the scenarios that need one")
     parser.add_argument("--record-directory", type=Path,
                         help="keeps a new directory per scenario; without it, only a failed run is kept")
     parser.add_argument("--seed", type=int, default=1, help="seed of the faults and the workload")
@@ -48,7 +48,8 @@ def parse_settings() -> Settings:
                         help="a light load and wide time limits for API clusters, as under sanitizers")
     settings = Settings(**vars(parser.parse_args()))
     settings.binary_directory = settings.binary_directory.resolve()
-    names = [name for name in SCENARIOS if settings.old_binary_directory or name not in ("mixed", "upgrade")]
+    names = [name for name, scenario in SCENARIOS.items()
+             if settings.old_binary_directory or not scenario.needs_old_release()]
     for name in set(settings.scenarios) - set(names):
         reason = "needs --old-binary-directory" if name in SCENARIOS else "is unknown"
         parser.error(f"scenario '{name}' {reason}")

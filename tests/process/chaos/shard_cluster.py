@@ -22,6 +22,7 @@ SERVICE = "ledger"
 PORT = 7400
 SHARDS = [[f"replica-{shard}{letter}" for letter in "abc"] for shard in range(2)]
 REPLICAS = [name for shard in SHARDS for name in shard]
+OLD_NODES = [shard[0] for shard in SHARDS]
 ETCD_MEMBERS = [f"etcd-{index}" for index in range(3)]
 # By the prefix of each chaos-tap's findings. The clients have the defaults of crpc-ledger for these loads.
 # A replica's sessions have up to 4,096 slots, and up to 7,936 shared credits.
@@ -69,7 +70,9 @@ class ShardCluster(Cluster):
     etcd: the store is three etcd members, instead of a directory;
     unordered: SIGTERM does not wait until the shard is healthy;
     long_timeouts: no call times out during a takeover;
-    offload: GSO batches cross the network whole, so chaos-tap, which needs single datagrams, does not run.
+    offload: GSO batches cross the network whole, so chaos-tap, which needs single datagrams, does not run;
+    upgrade: the earlier release creates the service and starts every node, and the current one restarts it;
+    mixed: the same, but each restart changes a node's release, and OLD_NODES keep the earlier one.
     """
 
     CHECK_COMMAND = "check-shards"
@@ -120,6 +123,7 @@ class ShardCluster(Cluster):
 
     def stop_node(self, name: str, signal_number: signal.Signals) -> None:
         self.nodes[name].stop_process(signal_number)
+        self._select_next_release(name)
 
     def restart_node(self, name: str, signal_number: signal.Signals, seconds: float) -> None:
         must_be_healthy = name in REPLICAS and not self._options & {"disks", "unordered"}
@@ -130,6 +134,16 @@ class ShardCluster(Cluster):
             self.stop_node(name, signal_number)
             time.sleep(seconds)
             self.nodes[name].start_process()
+
+    def restart_shard(self, name: str, signal_number: signal.Signals, seconds: float) -> None:
+        """Stops all replicas of the shard of `name`, so that they continue from their directories alone."""
+        shard_index = self._get_shard_index(name)
+        self._wait_for_health(shard_index)
+        for replica in SHARDS[shard_index]:
+            self.stop_node(replica, signal_number)
+        time.sleep(seconds)
+        for replica in SHARDS[shard_index]:
+            self.nodes[replica].start_process()
 
     def replace_disk(self, name: str, keeps_old_copy: bool, seconds: float) -> None:
         """Restarts a replica on an empty directory, or on a copy from `seconds` before.
@@ -230,9 +244,25 @@ class ShardCluster(Cluster):
             self.nodes[name].start_process()
         self._store = f"etcd:{','.join(addresses)}"
 
+    def _get_program(self, name: str, is_old: bool) -> str:
+        old_directory = self._settings.old_binary_directory
+        if is_old and old_directory and self._options & {"mixed", "upgrade"}:
+            return str(old_directory / name)
+        return str(self._settings.binary_directory / name)
+
+    def _select_next_release(self, name: str) -> None:
+        if name in ETCD_MEMBERS or ("mixed" in self._options and name in OLD_NODES):
+            return
+        command = self.nodes[name].command
+        index = next(index for index, word in enumerate(command) if word.endswith("/crpc-ledger"))
+        was_old = command[index] != self._get_program("crpc-ledger", is_old=False)
+        command[index] = self._get_program("crpc-ledger", is_old="mixed" in self._options and not was_old)
+        if was_old and name in REPLICAS:
+            self.measurements["upgrades"] = self.measurements.get("upgrades", 0) + 1
+
     def _run_tool(self, verb: str, *arguments: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run([*self._network.get_command_prefix(HUB),
-                               str(self._settings.binary_directory / "crpc"), "cluster", verb, "--store",
+                               self._get_program("crpc", is_old=verb == "create"), "cluster", verb, "--store",
                                self._store, "--service", SERVICE, *arguments], capture_output=True, text=True)
 
     def _read_status(self) -> list[dict[str, Any]]:
@@ -249,7 +279,7 @@ class ShardCluster(Cluster):
         wait_until(are_healthy, f"three current members in shards {shard_indexes}")
 
     def _build_command(self, host: str, arguments: str) -> list[str]:
-        return [*self._network.get_command_prefix(host), str(self._settings.binary_directory / "crpc-ledger"),
+        return [*self._network.get_command_prefix(host), self._get_program("crpc-ledger", is_old=True),
                 *arguments.split(), "--service", SERVICE, "--accounts", "20000", "--key-file",
                 str(self._key_path), "--faults", DATAGRAM_FAULTS, "--seed", str(next(self._seeds))]
 
