@@ -58,8 +58,7 @@ struct ShardRecord {
   /// outdated.
   Epoch commit_epoch = 0;
   std::uint64_t commit_index = 0;
-  /// The primary has stopped at that entry, and no later one was confirmed. So copies of the data directories
-  /// that reach it are complete.
+  /// Only a replica of version 0.2.0 sets or reads it. A store must keep it, and a takeover clears it.
   bool is_commit_final = false;
   /// The StoreReply::store_id at the shard's creation or last recovery.
   StoreId store_id = 0;

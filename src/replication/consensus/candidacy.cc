@@ -24,6 +24,14 @@ std::vector<Member> Candidacy::list_responders(Duration max_age) const {
   return responders;
 }
 
+std::vector<Member> Candidacy::list_short_logs() const {
+  std::vector<Member> processes;
+  for (const Seal& seal : seals_)
+    if (seal.response.log.get_last_position() < get_commit_position(record_))
+      processes.push_back(seal.process);
+  return processes;
+}
+
 void Candidacy::send_seals() {
   for (const Address& address : list_addresses(record_))
     process_.send_request(address, Lane::kControl, SealRequest{process_.get_quorum_age_us(quorum_time_)});
@@ -31,7 +39,8 @@ void Candidacy::send_seals() {
 
 void Candidacy::handle_tick() {
   const Duration timeout = process_.options.election_timeout;
-  if (is_takeover_quorum(record_, list_responders(timeout / 2))) quorum_time_ = process_.now;
+  if (is_takeover_quorum(record_, list_responders(timeout / 2), list_short_logs()))
+    quorum_time_ = process_.now;
   send_seals();
   if (phase_ != Phase::kFetching) return;
   if (process_.now - fetch_.progress_time >= kMaxFetchTimeouts * timeout) {
@@ -97,7 +106,7 @@ void Candidacy::choose_log() {
   }
   // The first epoch has no predecessor to seal, and its other members may have stopped before a late swap.
   const bool is_creation = record_.epoch == 1 && contains_member(sealed, process_.self.id);
-  if (!is_creation && !is_takeover_quorum(record_, sealed)) return;
+  if (!is_creation && !is_takeover_quorum(record_, sealed, list_short_logs())) return;
   if (best_position < get_commit_position(record_)) {
     phase_ = Phase::kAbandoned;  // More than one data directory is outdated.
     return;

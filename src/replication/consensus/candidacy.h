@@ -20,6 +20,8 @@ class Candidacy {
   const ShardRecord& get_record() const { return record_; }
   /// Returns the processes that have answered within `max_age`.
   std::vector<Member> list_responders(Duration max_age) const;
+  /// Returns the sealed processes whose logs end before the record's commit position.
+  std::vector<Member> list_short_logs() const;
 
   /// For a newer record of the same epoch.
   void update_record(const ShardRecord& record) { record_ = record; }

@@ -498,10 +498,9 @@ std::optional<LogPosition> Consensus::get_final_commit() const {
 }
 
 std::optional<ShardRecord> make_final_record(ShardRecord record, const LogPosition& final_commit) {
-  if (record.epoch != final_commit.epoch || record.is_commit_final) return std::nullopt;
+  if (record.epoch != final_commit.epoch || get_commit_position(record) >= final_commit) return std::nullopt;
   record.commit_epoch = final_commit.epoch;
   record.commit_index = final_commit.index;
-  record.is_commit_final = true;
   return record;
 }
 

@@ -120,8 +120,8 @@ class Consensus {
   std::unique_ptr<Implementation> implementation_;
 };
 
-/// Returns the replacement for `record` that states Consensus::get_final_commit, or nothing if `record` is
-/// final already or of another epoch.
+/// Returns the replacement for `record` that states Consensus::get_final_commit, or nothing if `record`
+/// states it already or is of another epoch.
 std::optional<ShardRecord> make_final_record(ShardRecord record, const LogPosition& final_commit);
 
 }  // namespace crpc::replication::detail

@@ -52,6 +52,13 @@ LogPosition Election::find_best_position() const {
   return best;
 }
 
+std::vector<Member> Election::list_short_logs(const ShardRecord& record) const {
+  std::vector<Member> voters;
+  for (const Vote& vote : votes_)
+    if (vote.response.log.get_last_position() < get_commit_position(record)) voters.push_back(vote.voter);
+  return voters;
+}
+
 void Election::start_epoch() {
   votes_.clear();
   recovery_.reset();
@@ -183,17 +190,17 @@ void Election::try_takeover(const ShardRecord& record, bool is_applying) {
     if (may_defer && response.is_standby && (is_ahead || !is_standby(is_applying))) return;
     supporters.push_back(voter);
   }
-  if (is_takeover_quorum(record, supporters) && find_best_position() >= get_commit_position(record))
-    claim_next_epoch(record, record.members, !has_member_majority(record, supporters));
+  if (is_takeover_quorum(record, supporters, list_short_logs(record)) &&
+      find_best_position() >= get_commit_position(record))
+    claim_next_epoch(record, record.members);
 }
 
-void Election::claim_next_epoch(const ShardRecord& record, const MemberSet& members, bool is_cold_start) {
+void Election::claim_next_epoch(const ShardRecord& record, const MemberSet& members) {
   ShardRecord replacement = record;
   ++replacement.epoch;
   replacement.primary = process_.self;
   replacement.members = members;
-  // A cold start on copies may be interrupted, and its successor needs the same proof.
-  replacement.is_commit_final = record.is_commit_final && is_cold_start;
+  replacement.is_commit_final = false;
   records_.request_swap(record, replacement);
 }
 

@@ -27,6 +27,8 @@ class Election {
 
   /// Returns the last position of the most up-to-date log among them.
   LogPosition find_best_position() const;
+  /// Returns the voters whose logs end before the commit position of `record`.
+  std::vector<Member> list_short_logs(const ShardRecord& record) const;
 
   void start_epoch();
   /// For a backup.
@@ -63,7 +65,7 @@ class Election {
   const ShardRecord* find_eligible_record() const;
   void try_creation(const ShardRecord& record);
   void try_takeover(const ShardRecord& record, bool is_applying);
-  void claim_next_epoch(const ShardRecord& record, const MemberSet& members, bool is_cold_start = false);
+  void claim_next_epoch(const ShardRecord& record, const MemberSet& members);
 
   ProcessState& process_;
   RecordClient& records_;

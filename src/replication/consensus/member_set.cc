@@ -28,19 +28,22 @@ bool has_majority(const MemberSet& members, std::span<const Member> processes) {
   return present_count >= (count_members(members) == 1 ? 1 : kMajority);
 }
 
-/// That tolerates one outdated directory. A copy may be outdated, so only one of them may be a copy, unless
-/// the record's commit position is final.
+/// That tolerates one outdated directory, so at most one may be a copy or in `short_logs`. A majority had the
+/// entry at the commit position, and a log that ends before it may have been rolled back, unless its member
+/// still runs.
 bool has_all_directories(const ShardRecord& record, const MemberSet& members,
-                         std::span<const Member> processes) {
+                         std::span<const Member> processes, std::span<const Member> short_logs) {
   std::array<bool, kReplicaCount> is_held{};
-  std::size_t copy_count = 0;
+  std::size_t unverified_count = 0;
   for (const Member& process : processes) {
     const std::optional<std::size_t> slot = find_held_slot(record, members, process);
     if (!slot) continue;
     is_held[*slot] = true;
-    if (process.directory_id != members[*slot].directory_id) ++copy_count;
+    const bool is_copy = process.directory_id != members[*slot].directory_id;
+    const bool is_short = process.id != members[*slot].id && contains_member(short_logs, process.id);
+    if (is_copy || is_short) ++unverified_count;
   }
-  if (copy_count > 1 && !record.is_commit_final) return false;
+  if (unverified_count > 1) return false;
   const std::size_t held_count = std::ranges::count(is_held, true);
   return held_count >= kMajority && held_count == count_members(members);
 }
@@ -61,11 +64,15 @@ bool has_member_majority(const ShardRecord& record, std::span<const Member> proc
   return has_majority(record.members, processes);
 }
 
-bool is_takeover_quorum(const ShardRecord& record, std::span<const Member> processes) {
-  const auto has_quorum = [&](const MemberSet& members) {
-    return has_majority(members, processes) || has_all_directories(record, members, processes);
+bool is_takeover_quorum(const ShardRecord& record, std::span<const Member> processes,
+                        std::span<const Member> short_logs) {
+  const auto has_quorum = [&](const MemberSet& members, std::span<const Member> unverified_logs) {
+    return has_majority(members, processes) ||
+           has_all_directories(record, members, processes, unverified_logs);
   };
-  return has_quorum(record.members) && (!is_moving(record) || has_quorum(record.next_members));
+  // A commit does not always wait for the next members, so a short log says nothing about them.
+  return has_quorum(record.members, short_logs) &&
+         (!is_moving(record) || has_quorum(record.next_members, {}));
 }
 
 bool may_take_over(const ShardRecord& record, const Member& process) {
@@ -75,12 +82,10 @@ bool may_take_over(const ShardRecord& record, const Member& process) {
   return is_among(record.members) || is_among(record.next_members);
 }
 
-bool is_successor(const ShardRecord& record, const Member& member, const Member& process) {
-  if (process.address == member.address) return true;
-  // The original of a copy may be in use, unless the whole shard has stopped.
-  return member.directory_id != 0 &&
-         (process.directory_id == member.directory_id ||
-          (record.is_commit_final && is_same_or_copy(member.directory_id, process.directory_id)));
+bool is_successor(const Member& member, const Member& process) {
+  // A copy does not count, because its original may be in use.
+  return process.address == member.address ||
+         (member.directory_id != 0 && process.directory_id == member.directory_id);
 }
 
 }  // namespace crpc::replication::detail::agreement

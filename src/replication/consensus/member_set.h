@@ -43,11 +43,12 @@ std::vector<Address> list_addresses(const ShardRecord& record);
 /// Whether `processes`, which have distinct addresses, include a majority of the members.
 bool has_member_majority(const ShardRecord& record, std::span<const Member> processes);
 /// Whether the best log among `processes` has every committed entry, and no earlier epoch commits without
-/// them.
-bool is_takeover_quorum(const ShardRecord& record, std::span<const Member> processes);
+/// them. `short_logs` are the processes whose logs end before the record's commit position.
+bool is_takeover_quorum(const ShardRecord& record, std::span<const Member> processes,
+                        std::span<const Member> short_logs);
 /// Whether `process` is a member or a next member, or holds the data directory of one or a copy of it.
 bool may_take_over(const ShardRecord& record, const Member& process);
 /// Whether `process` shows that `member` has stopped: it has its address or its data directory.
-bool is_successor(const ShardRecord& record, const Member& member, const Member& process);
+bool is_successor(const Member& member, const Member& process);
 
 }  // namespace crpc::replication::detail::agreement

@@ -52,7 +52,6 @@ void Membership::handle_tick() {
 
 void Membership::send_swap() {
   ShardRecord replacement = record_;
-  replacement.is_commit_final = false;
   if (starts_move(new_members_)) {
     replacement.epoch += kMoveEpochGap;
     replacement.next_members = new_members_;
@@ -75,7 +74,7 @@ bool Membership::choose_change() {
 bool Membership::starts_move(const MemberSet& members) const {
   const auto may_still_run = [&](const Member& member) {
     return member.id != 0 && std::ranges::none_of(members, [&](const Member& process) {
-             return process.id != 0 && is_successor(record_, member, process);
+             return process.id != 0 && is_successor(member, process);
            });
   };
   return members != record_.next_members && std::ranges::any_of(record_.members, may_still_run);
@@ -127,7 +126,7 @@ MemberSet Membership::choose_members(bool allows_move) const {
     }
     const Member* joiner = find_joiner(record_.addresses[slot]);
     if (members[slot].id != 0 &&
-        (joiner == nullptr || !(allows_move || is_successor(record_, members[slot], *joiner))))
+        (joiner == nullptr || !(allows_move || is_successor(members[slot], *joiner))))
       joiner = find_joiner(members[slot].address);
     if (joiner != nullptr) members[slot] = *joiner;
   }

@@ -48,7 +48,6 @@ class Membership {
   }
   /// Returns the last index that a majority of each needed set has stored.
   LogIndex get_quorum_index() const {
-    if (record_.is_commit_final) return 0;  // A cold start commits only after its change of members.
     return get_quorum_value(process_.get_countable_index(), get_match_index);
   }
 

@@ -105,7 +105,8 @@ void describe_primary(const ProcessState& process, const Primary& primary, Conse
 
 std::string explain_refusal(const ProcessState& process, const Candidacy& candidacy) {
   const std::vector<Member> responders = candidacy.list_responders(2 * process.options.election_timeout);
-  if (!process.hears_primary() && !is_takeover_quorum(candidacy.get_record(), responders))
+  if (!process.hears_primary() &&
+      !is_takeover_quorum(candidacy.get_record(), responders, candidacy.list_short_logs()))
     return explain_missing_quorum(candidacy.get_record(), responders);
   return fmt::format("{} is taking over in epoch {}", process.self.address.to_string(), process.get_epoch());
 }
@@ -123,12 +124,23 @@ std::string explain_refusal(const ProcessState& process, const RecordClient& rec
       contains_member(responders, process.primary_id))
     return fmt::format("the primary {} has no majority of the members: {}",
                        process.primary_address->to_string(), describe_missing_members(*record, responders));
-  if (!is_takeover_quorum(*record, responders)) return explain_missing_quorum(*record, responders);
+  if (!is_takeover_quorum(*record, responders, {})) return explain_missing_quorum(*record, responders);
   if (const LogPosition best = election.find_best_position(); best < get_commit_position(*record)) {
     return fmt::format(
         "the data directories are outdated: the best one ends at entry {} of epoch {}, but entry {} of epoch "
         "{} was confirmed. Bring back the newer ones, or run 'crpc shard recover' to accept the loss",
         best.index, best.epoch, record->commit_index, record->commit_epoch);
+  }
+  if (const std::vector<Member> short_logs = election.list_short_logs(*record);
+      !is_takeover_quorum(*record, responders, short_logs)) {
+    std::vector<std::string> addresses;
+    for (const Member& process : short_logs) addresses.push_back(process.address.to_string());
+    return fmt::format(
+        "two data directories may be outdated: {}, and the log of {} ends before the confirmed entry {} of "
+        "epoch "
+        "{}. Bring back the newer ones, or run 'crpc shard recover' to accept a possible loss",
+        describe_missing_members(*record, responders), fmt::join(addresses, " and "), record->commit_index,
+        record->commit_epoch);
   }
   if (!records.get_error().empty())
     return "the primary is silent, and a takeover needs the store: " + records.get_error();

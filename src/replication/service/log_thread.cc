@@ -106,9 +106,10 @@ void LogThread::store_final_commit(ShardRecord record, const LogPosition& final_
         future.wait_until(deadline) == std::future_status::ready ? future.get() : StoreReply{};
     if (reply.records.empty() || reply.records.front().cluster_id != record.cluster_id ||
         reply.records.front().revision <= record.revision) {
-      return write_log(LogLevel::kWarning,
-                       "the store has not recorded the last commit, so copies of the data directories would "
-                       "need 'crpc shard recover'");
+      return write_log(
+          LogLevel::kWarning,
+          "the store has not recorded the last commit, so a rollback of the disks to snapshots from "
+          "just before this stop would not be noticed");
     }
     record = reply.records.front();
   }

@@ -92,22 +92,17 @@ TEST_F(RestoredBackupTest, RenamedDirectoriesWithNewPermissionsStartAfterACrash)
   EXPECT_EQ(count_updates(), update_count);
 }
 
-TEST_F(RestoredBackupTest, CopiesStartAfterACleanStopButOnlyOnce) {
+TEST_F(RestoredBackupTest, CopiesAfterACleanStopNeedARecoveryThatLosesNothing) {
   has_disks = true;
   start_shard();
   const std::uint64_t update_count = run_load();
   stop_replicas_cleanly();
   back_up_directories();
-  const std::string restore_command = "rm -r $d && cp -r $d.backup $d";
-  run_for_each_directory(restore_command);
+  run_for_each_directory("rm -r $d && cp -r $d.backup $d");
   start_replicas();
+  expect_refusal("has restarted on a copy of its data directory");
+  recover_shard();
   EXPECT_EQ(count_updates(), update_count);
-
-  run_load();
-  stop_replicas_cleanly();
-  run_for_each_directory(restore_command);
-  start_replicas();
-  expect_refusal("the data directories are outdated");
 }
 
 TEST_F(RestoredBackupTest, FirstRecordInARestoredDirectoryStoreCreatesNoShard) {

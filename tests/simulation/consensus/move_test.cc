@@ -233,13 +233,16 @@ TEST_F(MoveTest, NoMemberLeavesWhileTheRecordNamesNextMembers) {
   EXPECT_FALSE(is_moving());
 }
 
-TEST_F(MoveTest, StoppedShardMovesWithCopiesOfItsDirectories) {
+TEST_F(MoveTest, StoppedShardMovesWithCopiesOfItsDirectoriesAfterARecovery) {
   options.has_disks = true;
   start_shard();
   stop_cleanly();
   shard->get_disk(kD).restore_image(shard->get_disk(kB).save_image());
   shard->get_disk(kE).restore_image(shard->get_disk(kC).save_image());
   move_shard(kA, kD, kE);
+  run_for(seconds(3));
+  EXPECT_EQ(shard->find_primary(), std::nullopt);
+  EXPECT_EQ(get_consensus(kA).request_recovery(), "");
   expect_finished_move();
 }
 

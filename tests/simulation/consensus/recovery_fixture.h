@@ -34,9 +34,11 @@ class ShardRecoveryTest : public ShardFixture {
     start_all_processes();
   }
   void stop_cleanly() {
-    shard->get_process(wait_for_primary())->store_final_commit();
+    const std::size_t primary = wait_for_primary();
+    const LogIndex commit_index = get_status(primary).commit_index;
+    shard->get_process(primary)->store_final_commit();
     cut_all_power();
-    wait_until([&] { return shard->get_stored_record().value().is_commit_final; });
+    wait_until([&] { return shard->get_stored_record().value().commit_index == commit_index; });
   }
   void expect_refusal_until_recovery(const std::string& reason) {
     run_for(seconds(3));

@@ -83,16 +83,97 @@ TEST_F(ShardRecoveryTest, CopyCountsAsAnOriginalOnceItsProcessHasJoined) {
   }
 }
 
-TEST_F(ShardRecoveryTest, CopiesAfterACleanStopStartEvenIfTheColdStartIsInterrupted) {
+TEST_F(ShardRecoveryTest, CopiesAfterACleanStopNeedARecoveryThatLosesNothing) {
   options.has_disks = true;
   start_shard();
   stop_cleanly();
   restart_from_copies(save_all_disks());
-  wait_until([&] { return shard->get_stored_record().value().epoch == 2; });
-  cut_all_power();
+  run_for(seconds(3));
+  EXPECT_EQ(shard->find_primary(), std::nullopt);
+  EXPECT_THAT(get_status(kA).refusal_reason, HasSubstr("has restarted on a copy of its data directory"));
+  EXPECT_EQ(get_consensus(kA).request_recovery(), "");
+  expect_convergence();
+}
+
+TEST_F(ShardRecoveryTest, CopiesAllowNoColdStartOnARolledBackStoreWithTheFinalFlag) {
+  options.has_disks = true;
+  start_shard();
+  stop_cleanly();
+  const std::vector<DiskImage> images = save_all_disks();
+  ShardRecord record = shard->get_stored_record().value();
+  record.is_commit_final = true;
+  start_all_processes();
+  commit_command();
+  shard->get_store().overwrite_records(kService, {record});
+  restart_from_copies(images);
+  run_for(seconds(3));
+  EXPECT_EQ(shard->get_stored_record(), record);
+  EXPECT_THAT(get_status(kA).refusal_reason, HasSubstr("has restarted on a copy of its data directory"));
+}
+
+TEST_F(ShardRecoveryTest, OriginalsStartOnARecordWithTheFinalFlag) {
+  options.has_disks = true;
+  start_shard();
+  stop_cleanly();
+  ShardRecord record = shard->get_stored_record().value();
+  record.is_commit_final = true;
+  shard->get_store().overwrite_records(kService, {record});
   start_all_processes();
   expect_convergence();
   EXPECT_FALSE(shard->get_stored_record().value().is_commit_final);
+}
+
+/// C has the entry at the record's commit position, and lacks a later one that A and B have confirmed.
+class LaggingReplicaRecoveryTest : public ShardRecoveryTest {
+ protected:
+  void SetUp() override {
+    options.has_disks = true;
+    start_shard();
+    old_images = save_all_disks();
+    commit_command();
+    const LogIndex commit_index = get_status(kA).commit_index;
+    wait_until([&] { return shard->get_stored_record().value().commit_index == commit_index; });
+    recent_images = save_all_disks();
+    shard->block_node(kC, 1);
+    commit_command();
+    for (const std::size_t node_index : {kA, kB}) cut_power(node_index);
+    run_for(milliseconds(100));
+    shard->block_node(kC, -1);
+    shard->get_disk(kA).roll_back_to_image(old_images[kA]);
+  }
+
+  std::vector<DiskImage> old_images;
+  std::vector<DiskImage> recent_images;
+};
+
+TEST_F(LaggingReplicaRecoveryTest, TwoOldSnapshotsAllowNoColdStart) {
+  shard->get_disk(kB).roll_back_to_image(old_images[kB]);
+  start_all_processes();
+  expect_refusal_until_recovery("two data directories may be outdated");
+}
+
+TEST_F(LaggingReplicaRecoveryTest, OldSnapshotAndRecentCopyAllowNoColdStart) {
+  shard->get_disk(kB).restore_image(recent_images[kB]);
+  start_all_processes();
+  expect_refusal_until_recovery("two data directories may be outdated");
+}
+
+TEST_F(LaggingReplicaRecoveryTest, OneOldSnapshotAllowsAColdStart) {
+  start_all_processes();
+  expect_convergence();
+}
+
+TEST_F(ShardRecoveryTest, ShortLogOfARunningMemberIsNotOutdated) {
+  options.has_disks = true;
+  start_shard();
+  const DiskImage image = shard->get_disk(kA).save_image();
+  shard->block_node(kC, 1);
+  run_load(milliseconds(1500));
+  for (const std::size_t node_index : {kA, kB}) cut_power(node_index);
+  shard->get_disk(kA).roll_back_to_image(image);
+  shard->block_node(kC, -1);
+  start_all_processes();
+  expect_convergence();
 }
 
 TEST_F(ShardRecoveryTest, CleanStopExposesSnapshotsThatLackOneEntry) {

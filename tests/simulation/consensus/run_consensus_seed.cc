@@ -103,13 +103,12 @@ class SeedRun {
     shard_.get_events().run_for(kSettleTimeouts * timeout_);
   }
 
-  /// Whether the protocol promises a takeover quorum among `members`.
-  bool has_quorum(const ShardRecord& record, const agreement::MemberSet& members) {
+  /// Whether the protocol promises a takeover quorum among `members`, of which a majority had `commit`.
+  bool has_quorum(const agreement::MemberSet& members, const LogPosition& commit) {
     int member_count = 0;
     int live_count = 0;
     int directory_count = 0;
-    int copy_count = 0;
-    LogPosition best_position;
+    int unverified_count = 0;
     for (const Member& member : members) {
       if (member.id == 0) continue;
       ++member_count;
@@ -119,19 +118,16 @@ class SeedRun {
       const ConsensusStatus status = process->get_consensus().get_status();
       directory_count += member.directory_id != 0 &&
                          agreement::is_same_or_copy(status.self.directory_id, member.directory_id);
-      copy_count += status.self.directory_id != member.directory_id;
-      best_position = std::max(best_position, status.last_position);
+      unverified_count += status.self.directory_id != member.directory_id ||
+                          (process->get_id() != member.id && status.last_position < commit);
     }
-    const bool is_proven =
-        copy_count <= 1 ||
-        (record.is_commit_final && best_position >= LogPosition{record.commit_epoch, record.commit_index});
-    return live_count >= 2 || (directory_count == member_count && member_count >= 2 && is_proven);
+    return live_count >= 2 || (directory_count == member_count && member_count >= 2 && unverified_count <= 1);
   }
 
   /// Whether the protocol promises to continue from `record` by itself.
   bool is_survivable(const ShardRecord& record) {
-    if (record.epoch == 0 || (has_quorum(record, record.members) &&
-                              (!agreement::is_moving(record) || has_quorum(record, record.next_members))))
+    if (record.epoch == 0 || (has_quorum(record.members, {record.commit_epoch, record.commit_index}) &&
+                              (!agreement::is_moving(record) || has_quorum(record.next_members, {}))))
       return true;
     const bool has_one_member =
         std::ranges::count(record.members, MemberId{0}, &Member::id) == kReplicaCount - 1;
