@@ -16,15 +16,11 @@
 namespace crpc::replication::detail {
 namespace {
 
-/// A renewal of the InstanceMarker takes four system calls, which is too much for each group.
-constexpr Duration kMarkerRenewalInterval = std::chrono::milliseconds(10);
-
 /// Every ordered operation is one record of one append-only log, so a crash leaves a prefix of them.
 class DataDirectory final : public LogStorage {
  public:
   DataDirectory(std::shared_ptr<FileSystem> files, std::unique_ptr<DiskExecutor> executor,
-                std::function<void()> wake, DirectoryId new_directory_id, std::uint64_t segment_bytes,
-                Duration marker_renewal_interval)
+                std::function<void()> wake, DirectoryId new_directory_id, std::uint64_t segment_bytes)
       : files_(std::move(files)), wake_(std::move(wake)), executor_(std::move(executor)) {
     lock_ = files_->try_lock_file("lock");
     if (!lock_)
@@ -33,7 +29,8 @@ class DataDirectory final : public LogStorage {
     if (replayed.segments.max_indexes.empty()) replayed.segments.directory_id = new_directory_id;
     const StoredState state = replayed.segments.state;
     directory_id_ = replayed.segments.directory_id;
-    marker_.emplace(*files_, marker_renewal_interval);
+    segment_writer_.emplace(*files_, std::move(replayed.segments), segment_bytes);
+    marker_.emplace(*files_);
     recovered_log_ = {directory_id_,
                       marker_->get_id(),
                       {state.cluster_id, state.shard_index},
@@ -46,7 +43,6 @@ class DataDirectory final : public LogStorage {
       checkpoint_reader_.emplace(*files_, FileIdentity{directory_id_, checkpoint_number_},
                                  state.checkpoint_bytes);
     }
-    segment_writer_.emplace(*files_, std::move(replayed.segments), segment_bytes);
     for (const std::string& name : files_->list_files()) {
       if (segment_writer_->is_obsolete(name)) files_->remove_file(name);
     }
@@ -272,15 +268,15 @@ class ThreadExecutor final : public DiskExecutor {
 std::unique_ptr<LogStorage> open_log_storage(const std::string& path, std::function<void()> wake) {
   return open_log_storage(create_directory(path), std::make_unique<ThreadExecutor>(), std::move(wake),
                           crpc::detail::draw_random<DirectoryId>(crpc::detail::fill_from_system_entropy) | 1,
-                          kDefaultSegmentBytes, kMarkerRenewalInterval);
+                          kDefaultSegmentBytes);
 }
 
 std::unique_ptr<LogStorage> open_log_storage(std::shared_ptr<FileSystem> files,
                                              std::unique_ptr<DiskExecutor> executor,
                                              std::function<void()> wake, DirectoryId new_directory_id,
-                                             std::uint64_t segment_bytes, Duration marker_renewal_interval) {
+                                             std::uint64_t segment_bytes) {
   return std::make_unique<DataDirectory>(std::move(files), std::move(executor), std::move(wake),
-                                         new_directory_id, segment_bytes, marker_renewal_interval);
+                                         new_directory_id, segment_bytes);
 }
 
 }  // namespace crpc::replication::detail

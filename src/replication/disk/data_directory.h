@@ -34,6 +34,6 @@ std::unique_ptr<LogStorage> open_log_storage(const std::string& path, std::funct
 std::unique_ptr<LogStorage> open_log_storage(std::shared_ptr<FileSystem> files,
                                              std::unique_ptr<DiskExecutor> executor,
                                              std::function<void()> wake, DirectoryId new_directory_id,
-                                             std::uint64_t segment_bytes, Duration marker_renewal_interval);
+                                             std::uint64_t segment_bytes);
 
 }  // namespace crpc::replication::detail

@@ -7,11 +7,9 @@
 #include <vector>
 
 #include "crpc/types.h"
+#include "replication/disk/instance_id.h"
 
 namespace crpc::replication::detail {
-
-/// Tells a file from its copies. It is below 2^30.
-using InstanceId = std::uint32_t;
 
 /// An open file. It stays usable after it is renamed or removed. Every function blocks, and throws Error with
 /// the path and the cause.
@@ -31,7 +29,7 @@ class File {
   /// A rename, a remount, chown and chmod keep the value. A copy gets an unrelated one, even if it overwrites
   /// another file in place, and so does a file that is written. A snapshot of the disk keeps it.
   virtual InstanceId get_instance_id() = 0;
-  virtual void set_instance_id(InstanceId id) = 0;
+  virtual void set_instance_id(InstanceId id, InodeHash hash) = 0;
 };
 
 enum class OpenMode : std::uint8_t { kRead, kUpdate, kCreateEmpty };

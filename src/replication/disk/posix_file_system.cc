@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -11,19 +13,13 @@
 #include <filesystem>
 #include <system_error>
 
-#include "crypto/crc32c.h"
 #include "replication/disk/file_system.h"
 #include "util/file_descriptor.h"
-#include "wire/integer.h"
 
 namespace crpc::replication::detail {
 namespace {
 
 using crpc::detail::FileDescriptor;
-using crpc::detail::WireInteger;
-
-/// Keeps a modification time in the years 1970 to 2004, which every file system can store.
-constexpr std::uint32_t kInstanceIdMask = (1U << 30) - 1;
 
 [[noreturn]] void throw_file_error(std::string_view action, const std::string& path, int error_number) {
   throw Error(fmt::format("cannot {} {}: {}", action, path, std::generic_category().message(error_number)));
@@ -37,18 +33,6 @@ auto run_system_call(std::string_view action, const std::string& path, SystemCal
     if (result >= 0) return result;
     if (errno != EINTR) throw_file_error(action, path, errno);
   }
-}
-
-/// Returns a hash of what no copy can preserve: the inode's birth time, or without one its number. The birth
-/// time is preferred, because inode numbers are reused at once, and some file systems renumber at each mount.
-std::uint32_t hash_inode(const struct statx& attributes) {
-  const bool has_birth_time = (attributes.stx_mask & STATX_BTIME) != 0 && attributes.stx_btime.tv_sec != 0;
-  const WireInteger<8> value = has_birth_time
-                                   ? static_cast<std::uint64_t>(attributes.stx_btime.tv_sec) * 1'000'000'000 +
-                                         attributes.stx_btime.tv_nsec
-                                   : std::uint64_t{attributes.stx_ino};
-  const auto checksum = crpc::detail::compute_crc32c({crpc::detail::get_layout_bytes(value)});
-  return *crpc::detail::read_layout<WireInteger<4>>(checksum);
 }
 
 class PosixFile final : public File {
@@ -103,17 +87,16 @@ class PosixFile final : public File {
     run_system_call("sync", path_, [&] { return fdatasync(descriptor_.get()); });
   }
 
-  // The id is the modification time minus hash_inode. That is metadata, which a journaling file system orders
-  // before a later rename without a sync.
+  // The modification time is metadata, which a journaling file system orders before a later rename without a
+  // sync.
   InstanceId get_instance_id() override {
     const struct statx attributes = read_attributes();
-    return (static_cast<std::uint32_t>(attributes.stx_mtime.tv_sec) - hash_inode(attributes)) &
-           kInstanceIdMask;
+    return decode_instance_id(attributes.stx_mtime.tv_sec, identify_inode(attributes));
   }
 
-  void set_instance_id(InstanceId id) override {
+  void set_instance_id(InstanceId id, InodeHash hash) override {
     const std::array<timespec, 2> times{
-        {{0, UTIME_OMIT}, {(id + hash_inode(read_attributes())) & kInstanceIdMask, 0}}};
+        {{0, UTIME_OMIT}, {encode_instance_id(id, identify_inode(read_attributes()), hash), 0}}};
     run_system_call("set the modification time of", path_,
                     [&] { return futimens(descriptor_.get(), times.data()); });
   }
@@ -125,6 +108,18 @@ class PosixFile final : public File {
       return statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_MTIME | STATX_BTIME, &attributes);
     });
     return attributes;
+  }
+
+  InodeIdentity identify_inode(const struct statx& attributes) const {
+    InodeIdentity inode{.number = attributes.stx_ino};
+    if ((attributes.stx_mask & STATX_BTIME) != 0 && attributes.stx_btime.tv_sec != 0) {
+      inode.birth_time_ns = static_cast<std::uint64_t>(attributes.stx_btime.tv_sec) * 1'000'000'000 +
+                            attributes.stx_btime.tv_nsec;
+    }
+    // The request declares 8 bytes, and file systems write the first 4.
+    std::array<std::uint32_t, 2> generation{};
+    if (ioctl(descriptor_.get(), FS_IOC_GETVERSION, generation.data()) == 0) inode.generation = generation[0];
+    return inode;
   }
 
   FileDescriptor descriptor_;

@@ -79,7 +79,7 @@ class DirectoryStore final : public RequestStore {
     const std::unique_ptr<File> file = files.open_file(name, OpenMode::kCreateEmpty);
     const std::string bytes = encode_record(contents.record.value());
     file->write_bytes(0, std::array{as_bytes(bytes)});
-    file->set_instance_id(contents.instance_id);
+    file->set_instance_id(contents.instance_id, InodeHash::kBirthTime);
     file->sync_data();
   }
 

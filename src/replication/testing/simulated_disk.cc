@@ -77,7 +77,7 @@ std::unique_ptr<LogStorage> SimulatedDisk::open_log_storage(std::function<void()
       [&is_running = process->is_running, wake = std::move(wake)] {
         if (is_running && wake) wake();
       },
-      state_->generator.draw_integer() | 1, state_->options.segment_bytes, Duration::zero());
+      state_->generator.draw_integer() | 1, state_->options.segment_bytes);
   process_ = process;
   return storage;
 }

@@ -59,7 +59,7 @@ class SimulatedFileSystem::SimulatedFile final : public File {
   }
 
   InstanceId get_instance_id() override { return inode_->instance_id; }
-  void set_instance_id(InstanceId id) override { inode_->instance_id = id; }
+  void set_instance_id(InstanceId id, InodeHash /*hash*/) override { inode_->instance_id = id; }
 
  private:
   SimulatedFileSystem& owner_;

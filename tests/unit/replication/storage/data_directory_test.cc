@@ -340,7 +340,7 @@ TEST(DataDirectory, AnyMissingOrShortenedFileIsReported) {
   directory.write_sample();
   const DiskImage image = directory.disk.save_image();
   for (const auto& [name, bytes] : image) {
-    if (name == "marker") continue;  // Without it, the directory counts as a copy.
+    if (name.starts_with("marker")) continue;  // Without them, the directory counts as a copy.
     DiskImage damaged_image = image;
     for (std::size_t size = bytes.size(); size-- > 0;) {
       damaged_image[name].resize(size);
@@ -362,7 +362,7 @@ TEST(DataDirectory, FileOfAnotherDirectoryIsRefused) {
   other_directory.write_sample();
   const DiskImage image = directory.disk.save_image();
   for (const auto& [name, bytes] : other_directory.disk.save_image()) {
-    if (name == "marker") continue;  // It is empty.
+    if (name.starts_with("marker")) continue;  // They are empty.
     DiskImage mixed_image = image;
     mixed_image.at(name) = bytes;
     directory.disk.restore_image(mixed_image);
