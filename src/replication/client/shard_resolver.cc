@@ -34,6 +34,13 @@ constexpr CallError kPrimaryDeposed{Status::kSessionReset, {"its server is no lo
 constexpr CallError kConnectionNotOpened{
     Status::kTimeout, {"the shard's primary has not opened the connection within the call's timeout"}};
 
+/// The absence of a completion record proves nothing about a call that a handler may have run.
+ResolvedOutcome make_unrecorded_outcome() {
+  return {
+      Status::kOutcomeUnknown, Execution::kUnknown, 0,
+      as_bytes("the connection has ended, and its primary had not listed the method as a replicated one")};
+}
+
 /// Clients that started together would otherwise all connect to the backups at once.
 Duration draw_refresh_delay(crpc::detail::EventLoop& loop, Duration max_delay) {
   const auto jitter = crpc::detail::draw_random<std::uint16_t>(loop.get_context().entropy);
@@ -136,6 +143,7 @@ void ShardResolver::handle_connection_change(ClientConnection& connection, TimeP
   ended = {.state = ConnectionState::kEnded,
            .proof = ended.proof,
            .epoch = ended.epoch,
+           .replicated_methods = std::move(ended.replicated_methods),
            .request_time = request_time,
            .request_number = ended.request_number + 1,
            .end_time = now};
@@ -411,7 +419,9 @@ void ShardResolver::open_connection(std::uint64_t connection_id, Connection& con
   auto& session = static_cast<crpc::detail::ClientSession&>(*handle);
   session.pinned_incarnation = crpc::detail::kLostIncarnation;
   connection.proof.secret = crpc::detail::draw_random<ConnectionSecret>(loop_.get_context().entropy);
-  const Buffer request = encode_client_message(OpenRequest{connection.proof.secret});
+  const Buffer request = encode_client_message(
+      OpenRequest{connection.proof.secret,
+                  static_cast<std::uint32_t>(loop_.get_context().options.limits.max_message_bytes)});
   CallCallback callback = make_callback(
       connection_id, connection,
       [this](Connection& opened, const CallResult& result) { handle_open_result(opened, result); });
@@ -438,6 +448,7 @@ void ShardResolver::handle_open_result(Connection& connection, const CallResult&
     tick_time_ = std::min(tick_time_, loop_.get_time() + kTickInterval);
     connection.proof.handle = response->handle;
     connection.epoch = response->epoch;
+    connection.replicated_methods = response->replicated_methods;
     connection.core->find_exchange()->set_admission_paused(false);
     refusal_reason_.clear();
     return;
@@ -470,8 +481,15 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
       return;
     }
     ended.request_time = ended.end_time = now;
-    for (std::size_t index = 0; index < response->outcomes.size(); ++index)
-      retained_calls_.resolve_call(connection_id, calls[index].sequence, response->outcomes[index], now);
+    for (std::size_t index = 0; index < response->outcomes.size(); ++index) {
+      const bool is_replicated = !ended.replicated_methods ||
+                                 std::ranges::binary_search(*ended.replicated_methods, calls[index].method);
+      const ResolvedOutcome& outcome = response->outcomes[index];
+      retained_calls_.resolve_call(
+          connection_id, calls[index].sequence,
+          is_replicated || outcome.execution != Execution::kNotExecuted ? outcome : make_unrecorded_outcome(),
+          now);
+    }
   };
   locator_->get_primary_session().call(kResolveCallsMethod, bytes,
                                        {.timeout = kResolveTimeout, .priority = Priority::kHigh},

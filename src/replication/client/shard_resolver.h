@@ -54,6 +54,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
     ConnectionProof proof;
     /// Zero unless the log has opened the connection.
     std::uint64_t epoch = 0;
+    /// See OpenResponse.
+    TailField<std::vector<MethodId>> replicated_methods{};
     /// Of the next call that opens, resolves or releases it, or TimePoint::max() while one is outstanding.
     TimePoint request_time;
     /// The result of an earlier request does not change `request_time`.

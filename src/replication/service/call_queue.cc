@@ -172,7 +172,7 @@ void CallQueue::submit_open(ServerCall& call) {
     return refuse_second_open(call);
   if (const auto request = decode_or_refuse<OpenRequest>(call))
     submit_record(call, CallKind::kOpen, RecordKind::kOpen, kNoConnection,
-                  compute_secret_digest(request->secret));
+                  compute_secret_digest(request->secret), request->max_response_bytes.value_or(0));
 }
 
 void CallQueue::submit_resolution(ServerCall& call) {
@@ -320,7 +320,14 @@ void CallQueue::bind_connection(ServerCall& call) {
   cached_connection_id_.reset();
   const Binding binding{handle, current_batch_->period};
   if (!bindings_.try_emplace(current_call_->connection_id, binding).second) return refuse_second_open(call);
-  call.respond(encode_client_message(OpenResponse{handle, current_batch_->epoch}));
+  OpenResponse response{handle, current_batch_->epoch};
+  std::size_t response_bytes = encode_client_message(response).size();
+  std::vector<MethodId>& methods = response.replicated_methods.emplace();
+  for (const auto& entry : context_.methods) {
+    response_bytes += sizeof(MethodId);
+    if (response_bytes <= current_call_->max_response_bytes) methods.push_back(entry.first);
+  }
+  call.respond(encode_client_message(response));
 }
 
 void CallQueue::handle_connection_end(std::uint64_t connection_id) {

@@ -56,7 +56,7 @@ class CallQueue final : public crpc::detail::CallHolder {
     std::uint32_t input_offset = 0;
     std::uint32_t input_bytes = 0;
     CallKind kind = CallKind::kCommand;
-    /// Of a resolution.
+    /// Of an opening or a resolution.
     std::uint32_t max_response_bytes = 0;
   };
   struct SocketBatch : CallBatch {

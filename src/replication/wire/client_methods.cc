@@ -16,8 +16,12 @@ static auto tie_fields(FieldOrder, ShardLocation& value) {
 static auto tie_fields(FieldOrder, ShardMap& value) {
   return std::tie(value.cluster_id, value.shard_count, value.shards, value.refusal_reason);
 }
-static auto tie_fields(FieldOrder, OpenRequest& value) { return std::tie(value.secret); }
-static auto tie_fields(FieldOrder, OpenResponse& value) { return std::tie(value.handle, value.epoch); }
+static auto tie_fields(FieldOrder, OpenRequest& value) {
+  return std::tie(value.secret, value.max_response_bytes);
+}
+static auto tie_fields(FieldOrder, OpenResponse& value) {
+  return std::tie(value.handle, value.epoch, value.replicated_methods);
+}
 static auto tie_fields(FieldOrder, ConnectionProof& value) { return std::tie(value.handle, value.secret); }
 static auto tie_fields(FieldOrder, UnresolvedCall& value) { return std::tie(value.sequence, value.method); }
 static auto tie_fields(FieldOrder, ResolveRequest& value) {

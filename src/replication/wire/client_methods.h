@@ -14,6 +14,7 @@
 #include "crpc/buffer.h"
 #include "crpc/method_id.h"
 #include "crpc/status.h"
+#include "replication/wire/tail_field.h"
 
 namespace crpc::replication::detail {
 
@@ -77,11 +78,16 @@ using ConnectionSecret = std::array<std::byte, 16>;
 
 struct OpenRequest {
   ConnectionSecret secret{};
+  /// The client's max_message_bytes.
+  TailField<std::uint32_t> max_response_bytes{};
 };
 
 struct OpenResponse {
   std::uint64_t handle = 0;
   std::uint64_t epoch = 0;
+  /// The methods whose calls on this connection have no effect without a completion record, in ascending
+  /// order, as many as fit OpenRequest::max_response_bytes. Another primary may run another release.
+  TailField<std::vector<MethodId>> replicated_methods{};
 };
 
 struct ConnectionProof {

@@ -15,6 +15,7 @@
 
 #include "crpc/address.h"
 #include "crpc/types.h"
+#include "replication/wire/tail_field.h"
 
 namespace crpc::replication::detail {
 
@@ -54,6 +55,10 @@ class MessageWriter {
   void write_field(const std::optional<Value>& value) {
     write_field(value.has_value());
     if (value) write_field(*value);
+  }
+  template <class Value>
+  void write_field(const TailField<Value>& value) {
+    value ? write_field(*value) : write_field(Value{});
   }
   template <class Record>
   requires std::is_class_v<Record>
@@ -96,6 +101,11 @@ class MessageReader {
   template <class Value>
   void read_field(std::optional<Value>& value) {
     value = read_value<bool>() ? std::optional(read_value<Value>()) : std::nullopt;
+  }
+  template <class Value>
+  void read_field(TailField<Value>& value) {
+    value.reset();
+    if (!input_.empty()) read_field(value.emplace());
   }
   template <class Record>
   requires std::is_class_v<Record>
