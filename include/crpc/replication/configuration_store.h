@@ -78,6 +78,8 @@ struct StoreReply {
   /// The requested record has been restored from a backup if its `store_id` differs. From list_records: the
   /// value for a new record. A store that cannot detect a restore leaves it zero.
   StoreId store_id = 0;
+  /// Why the store would reject a write although it has answered this read, if it knows.
+  std::string write_error{};
 };
 
 /// A linearizable compare-and-swap register per shard. All functions are thread-safe and return at once.

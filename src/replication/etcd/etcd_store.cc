@@ -1,6 +1,7 @@
 #include "crpc/replication/etcd_store.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <openssl/evp.h>
 
 #include <algorithm>
@@ -46,6 +47,25 @@ std::string decode_base64(std::string_view text) {
 /// The gateway writes 64-bit integers as strings, and omits zeros.
 std::uint64_t parse_integer(const json& object, const char* name) {
   return json::parse(object.value(name, "0")).get<std::uint64_t>();
+}
+
+std::uint64_t get_cluster_id(const json& document) {
+  return parse_integer(document.at("header"), "cluster_id");
+}
+
+std::optional<std::uint64_t> parse_cluster_id(const std::string& body) {
+  try {
+    return get_cluster_id(json::parse(body));
+  } catch (const json::exception&) {
+    return std::nullopt;
+  }
+}
+
+/// Returns the alarms in a member's Status, such as NOSPACE, or an empty string.
+std::string describe_alarms(const json& status) {
+  std::vector<std::string> alarms = status.value("errors", std::vector<std::string>{});
+  std::erase_if(alarms, [](const std::string& error) { return error.find("alarm:") == std::string::npos; });
+  return alarms.empty() ? "" : fmt::format("etcd reports {}", fmt::join(alarms, ", "));
 }
 
 json make_read(const std::string& key) { return {{"request_range", {{"key", encode_base64(key)}}}}; }
@@ -118,8 +138,8 @@ StoreReply parse_store_reply(const StoreRequest& request, const json& document) 
 /// A restored snapshot keeps the keys and their revisions, and with the same flags also the cluster id. But
 /// its Raft log starts again at index 1.
 std::optional<StoreIdentity> renew_identity(const StoreIdentity& identity, const json& status) {
-  StoreIdentity renewed{identity.id, parse_integer(status.at("header"), "cluster_id"),
-                        parse_integer(status, "raftIndex"), identity.mod_revision};
+  StoreIdentity renewed{identity.id, get_cluster_id(status), parse_integer(status, "raftIndex"),
+                        identity.mod_revision};
   if (identity.id == 0 || renewed.cluster_id != identity.cluster_id ||
       renewed.raft_index <= identity.raft_index) {
     renewed.id = crpc::detail::draw_random<StoreId>(crpc::detail::fill_from_system_entropy) | 1;
@@ -147,7 +167,8 @@ class EtcdStore final : public RequestStore {
  public:
   EtcdStore(const std::vector<std::string>& member_urls, const EtcdOptions& options)
       : retained_revisions_(options.retained_revisions),
-        client_(member_urls, options, make_transaction({.service = "", .shard_index = 0})) {}
+        client_(member_urls, options, make_transaction({.service = "", .shard_index = 0}), parse_cluster_id) {
+  }
 
  private:
   struct Operation {
@@ -188,20 +209,28 @@ class EtcdStore final : public RequestStore {
     post_request(operation, make_transaction(operation->request), [this, operation](const json& document) {
       StoreReply reply = parse_store_reply(operation->request, document);
       if (!operation->request.replacement)
-        return verify_identity(operation, parse_identity(document), std::move(reply));
+        return verify_identity(operation, get_cluster_id(document), parse_identity(document),
+                               std::move(reply));
       for (const json& pair : get_key_values(document, 1))
         compact_history(parse_integer(pair, "mod_revision"));
       operation->callback(std::move(reply));
     });
   }
 
-  void verify_identity(const SharedOperation& operation, const StoreIdentity& identity, StoreReply reply) {
+  /// `cluster_id` is that of the member that has sent `identity` and `reply`.
+  void verify_identity(const SharedOperation& operation, std::uint64_t cluster_id,
+                       const StoreIdentity& identity, StoreReply reply) {
     post_request(operation, {"v3/maintenance/status", "{}"},
-                 [this, operation, identity, reply = std::move(reply)](const json& status) {
-                   if (parse_integer(status.at("header"), "revision") < identity.mod_revision)
+                 [this, operation, cluster_id, identity, reply = std::move(reply)](const json& status) {
+                   if (get_cluster_id(status) != cluster_id ||
+                       parse_integer(status.at("header"), "revision") < identity.mod_revision)
                      return run_transaction(operation);
                    const std::optional<StoreIdentity> renewed = renew_identity(identity, status);
-                   if (!renewed) return operation->callback(reply);
+                   if (!renewed) {
+                     StoreReply verified_reply = reply;
+                     verified_reply.write_error = describe_alarms(status);
+                     return operation->callback(std::move(verified_reply));
+                   }
                    post_request(operation, make_identity_write(*renewed),
                                 [this, operation](const json&) { run_transaction(operation); });
                  });
@@ -224,6 +253,7 @@ class EtcdStore final : public RequestStore {
 std::vector<std::string> parse_member_urls(std::string_view members, const EtcdOptions& options) {
   const bool has_tls_files =
       !options.ca_file.empty() || !options.certificate_file.empty() || !options.key_file.empty();
+  const bool has_tls = has_tls_files || members.find("https://") != std::string_view::npos;
   std::vector<std::string> urls;
   for (std::size_t start = 0; start <= members.size();) {
     const std::string_view member = members.substr(start, members.find(',', start) - start);
@@ -232,7 +262,7 @@ std::vector<std::string> parse_member_urls(std::string_view members, const EtcdO
       throw Error(fmt::format("the etcd member '{}' has no TLS, but a TLS file is set", member));
     }
     const bool has_scheme = member.starts_with("http://") || member.starts_with("https://");
-    const std::string_view default_scheme = has_tls_files ? "https://" : "http://";
+    const std::string_view default_scheme = has_tls ? "https://" : "http://";
     const std::optional<std::string> url =
         make_url(fmt::format("{}{}", has_scheme ? "" : default_scheme, member));
     if (!url) throw Error(fmt::format("invalid etcd member '{}'; expected HOST:PORT", member));
@@ -253,7 +283,7 @@ std::shared_ptr<ConfigurationStore> open_store(std::string_view location, const 
   if (options.timeout < std::chrono::milliseconds(1) || options.timeout > std::chrono::minutes(1)) {
     throw Error(fmt::format("the etcd timeout is {} ns; expected 1 ms to 1 min", options.timeout.count()));
   }
-  return std::make_shared<detail::EtcdStore>(
+  return detail::make_store<detail::EtcdStore>(
       detail::parse_member_urls(location.substr(kScheme.size()), options), options);
 }
 

@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +13,9 @@
 #include <system_error>
 #include <utility>
 
+#include "replication/etcd/cluster_vote.h"
+#include "replication/etcd/host_lookup.h"
+#include "util/ip_address.h"
 #include "util/start_thread.h"
 
 namespace crpc::replication::detail {
@@ -26,7 +30,12 @@ constexpr milliseconds kHedgeDelay{10};
 constexpr milliseconds kMinRepeatInterval{25};
 constexpr milliseconds kMaxRepeatInterval{500};
 constexpr milliseconds kKeepaliveInterval{20'000};
+/// For a lookup or keepalive that has failed, while its result matters.
+constexpr milliseconds kRetryInterval{1'000};
+/// How long the first requests wait for enough keepalives to tell the cluster from a foreign server.
+constexpr milliseconds kMaxVoteDuration{500};
 constexpr std::size_t kMaxResponseBytes = std::size_t{16} << 20;
+constexpr const char* kOutvotedError = "at least as many of the addresses belong to another etcd cluster";
 
 template <auto kRelease>
 struct CurlDeleter {
@@ -37,6 +46,22 @@ void check_readable(const std::string& path) {
   if (!path.empty() && access(path.c_str(), R_OK) != 0) {
     throw Error(fmt::format("cannot read the TLS file {}: {}", path, std::generic_category().message(errno)));
   }
+}
+
+/// Returns "HOST:PORT" of a result of make_url.
+std::string get_authority(const std::string& url) {
+  const std::size_t start = url.find("://") + 3;
+  return url.substr(start, url.find('/', start) - start);
+}
+
+/// Returns the value of CURLOPT_RESOLVE that maps `authority` to `addresses`.
+std::string format_resolve_entry(const std::string& authority, const std::vector<Address>& addresses) {
+  std::vector<std::string> ips;
+  for (const Address& address : addresses) {
+    const std::string text = address.to_string();
+    ips.push_back(text.substr(0, text.rfind(':')));
+  }
+  return fmt::format("{}:{}", authority, fmt::join(ips, ","));
 }
 
 }  // namespace
@@ -57,8 +82,12 @@ std::optional<std::string> make_url(const std::string& origin) {
 
 class HedgedHttpClient::Loop {
  public:
-  Loop(const std::vector<std::string>& urls, const EtcdOptions& options, HttpRequest keepalive)
-      : options_(options), keepalive_(std::move(keepalive)) {
+  Loop(const std::vector<std::string>& urls, const EtcdOptions& options, HttpRequest keepalive,
+       ClusterIdParser parse_cluster_id)
+      : options_(options),
+        keepalive_(std::move(keepalive)),
+        parse_cluster_id_(parse_cluster_id),
+        vote_(urls.size()) {
     for (const std::string& path : {options.ca_file, options.certificate_file, options.key_file}) {
       check_readable(path);
     }
@@ -68,7 +97,13 @@ class HedgedHttpClient::Loop {
     // Requests that share a connection would all wait for one lost segment.
     curl_multi_setopt(multi_.get(), CURLMOPT_PIPELINING, CURLPIPE_NOTHING);
     curl_multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, static_cast<long>(2 * urls.size()));
-    for (const std::string& url : urls) servers_.push_back({url});
+    for (const std::string& url : urls) {
+      Server& server = servers_.emplace_back(Server{url});
+      if (const std::string authority = get_authority(url); !crpc::detail::is_ip_literal(authority)) {
+        server.lookup =
+            std::make_unique<HostLookup>(authority, [multi = multi_.get()] { curl_multi_wakeup(multi); });
+      }
+    }
     thread_ =
         crpc::detail::start_thread("crpc-etcd", [this](const std::stop_token& stop) { run_loop(stop); });
   }
@@ -82,9 +117,16 @@ class HedgedHttpClient::Loop {
  private:
   struct Server {
     std::string url;
-    TimePoint keepalive_time{};
-    /// Of its latest attempt that has ended.
+    /// Null if the host is an IP address.
+    std::unique_ptr<HostLookup> lookup{};
+    /// The value of CURLOPT_RESOLVE. Empty until a lookup has succeeded.
+    std::string resolve_entry{};
+    TimePoint attempt_time = TimePoint::min();
+    /// Of its latest attempt that has ended, or of its lookup.
     std::string error{};
+    bool has_answered = false;
+
+    bool has_address() const { return !lookup || !resolve_entry.empty(); }
   };
 
   struct Caller {
@@ -111,6 +153,7 @@ class HedgedHttpClient::Loop {
     std::size_t server_index;
     std::uint64_t number;
     TimePoint start_time = get_time();
+    std::unique_ptr<curl_slist, CurlDeleter<curl_slist_free_all>> resolve_entries{};
     std::unique_ptr<CURL, CurlDeleter<curl_easy_cleanup>> handle{curl_easy_init()};
     std::string response{};
     std::array<char, CURL_ERROR_SIZE> error{};
@@ -126,11 +169,31 @@ class HedgedHttpClient::Loop {
       int running_count = 0;
       curl_multi_perform(multi_.get(), &running_count);
       finish_attempts();
+      refresh_addresses();
       const TimePoint wake_time = std::min(advance_requests(), send_keepalives());
       const auto wait_ms =
           std::chrono::ceil<milliseconds>(std::max(wake_time - get_time(), Duration{})).count();
       curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(wait_ms), nullptr);
     }
+  }
+
+  void refresh_addresses() {
+    for (Server& server : servers_) {
+      if (!server.lookup) continue;
+      const HostLookup::Result result = server.lookup->get_result();
+      if (result.addresses.empty()) {
+        server.error = result.error;
+      } else {
+        server.resolve_entry = format_resolve_entry(server.lookup->get_name(), result.addresses);
+      }
+      server.lookup->start_refresh(get_time(), server.error.empty() ? kKeepaliveInterval : kRetryInterval);
+    }
+  }
+
+  bool is_first_vote_pending(TimePoint now) const {
+    return now < vote_deadline_ && !vote_.has_majority(now) &&
+           std::ranges::any_of(
+               servers_, [](const Server& server) { return !server.has_answered && server.error.empty(); });
   }
 
   void add_caller(const HttpRequest& http, Caller caller) {
@@ -157,6 +220,10 @@ class HedgedHttpClient::Loop {
       for (; !callers.empty() && now >= callers.front().deadline; callers.pop_front())
         callers.front().callback({.error = describe_servers()});
       if (callers.empty()) continue;
+      if (is_first_vote_pending(now)) {
+        wake_time = std::min({wake_time, vote_deadline_, callers.front().deadline});
+        continue;
+      }
       if (now >= request->next_attempt_time) {
         if (const std::optional<std::size_t> index = select_server(*request)) start_attempt(request, *index);
         request->next_attempt_time = now + get_attempt_interval(*request, now);
@@ -169,8 +236,11 @@ class HedgedHttpClient::Loop {
 
   /// Skips the servers that have a copy of a read, or that have not accepted the connection for a write.
   std::optional<std::size_t> select_server(const Request& request) const {
+    std::optional<std::size_t> first_usable_index;
     for (std::size_t offset = 0; offset < servers_.size(); ++offset) {
       const std::size_t index = (request.next_server_index + offset) % servers_.size();
+      if (!servers_[index].has_address() || vote_.is_outvoted(index, get_time())) continue;
+      if (!first_usable_index) first_usable_index = index;
       const bool is_skipped = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
         if (attempt.request.get() != &request || attempt.server_index != index) return false;
         long sent_bytes = 0;
@@ -179,7 +249,7 @@ class HedgedHttpClient::Loop {
       });
       if (!is_skipped) return index;
     }
-    return request.http.is_write ? std::optional(request.next_server_index) : std::nullopt;
+    return request.http.is_write ? first_usable_index : std::nullopt;
   }
 
   Duration get_attempt_interval(const Request& request, TimePoint now) const {
@@ -193,17 +263,21 @@ class HedgedHttpClient::Loop {
   TimePoint send_keepalives() {
     const TimePoint now = get_time();
     for (std::size_t index = 0; index < servers_.size(); ++index) {
-      if (now < servers_[index].keepalive_time) continue;
-      start_attempt(std::make_shared<Request>(Request{keepalive_}), index);
+      const Server& server = servers_[index];
+      const bool is_vote_needed =
+          vote_.is_outvoted(index, now) || (!server.error.empty() && !vote_.has_majority(now));
+      if (server.has_address() &&
+          now >= server.attempt_time + (is_vote_needed ? kRetryInterval : kKeepaliveInterval))
+        start_attempt(std::make_shared<Request>(Request{keepalive_}), index);
     }
-    return std::ranges::min_element(servers_, {}, &Server::keepalive_time)->keepalive_time;
+    return now + kRetryInterval;
   }
 
   void start_attempt(const std::shared_ptr<Request>& request, std::size_t server_index) {
     ++request->attempt_count;
     request->next_server_index = (server_index + 1) % servers_.size();
     Server& server = servers_[server_index];
-    server.keepalive_time = get_time() + kKeepaliveInterval;
+    server.attempt_time = get_time();
     Attempt& attempt = attempts_.emplace_back();
     attempt.multi = multi_.get();
     attempt.request = request;
@@ -218,8 +292,13 @@ class HedgedHttpClient::Loop {
 
   void set_attempt_options(Attempt& attempt) const {
     CURL* handle = attempt.handle.get();
-    curl_easy_setopt(handle, CURLOPT_URL,
-                     (servers_[attempt.server_index].url + attempt.request->http.path).c_str());
+    const Server& server = servers_[attempt.server_index];
+    curl_easy_setopt(handle, CURLOPT_URL, (server.url + attempt.request->http.path).c_str());
+    if (server.lookup) {
+      attempt.resolve_entries.reset(curl_slist_append(nullptr, server.resolve_entry.c_str()));
+      curl_easy_setopt(handle, CURLOPT_RESOLVE, attempt.resolve_entries.get());
+    }
+    curl_easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, &open_socket);
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, attempt.request->http.body.c_str());
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
     curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(options_.timeout / milliseconds(1)));
@@ -231,11 +310,19 @@ class HedgedHttpClient::Loop {
     if (!options_.ca_file.empty()) {
       curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
       curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+#if CURL_AT_LEAST_VERSION(7, 87, 0)
+      // These versions would keep the file's authorities for a day, and so miss a rotation.
+      curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);
+#endif
     }
     if (!options_.certificate_file.empty()) {
       curl_easy_setopt(handle, CURLOPT_SSLCERT, options_.certificate_file.c_str());
       curl_easy_setopt(handle, CURLOPT_SSLKEY, options_.key_file.c_str());
     }
+  }
+
+  static curl_socket_t open_socket(void* /*context*/, curlsocktype /*purpose*/, curl_sockaddr* address) {
+    return socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
   }
 
   static std::size_t append_response(char* bytes, std::size_t /*one*/, std::size_t size, void* context) {
@@ -253,6 +340,7 @@ class HedgedHttpClient::Loop {
       Request& request = *attempt->request;
       std::string& error = servers_[attempt->server_index].error;
       error = get_attempt_error(*attempt, message->data.result);
+      if (error.empty()) error = record_vote(*attempt);
       if (error.empty() && !request.callers.empty()) {
         preferred_server_index_ = attempt->server_index;
         latest_latency_ = get_time() - attempt->start_time;
@@ -271,6 +359,15 @@ class HedgedHttpClient::Loop {
     }
   }
 
+  /// Returns why the attempt's response does not count, or an empty string.
+  std::string record_vote(const Attempt& attempt) {
+    const std::optional<std::uint64_t> cluster_id = parse_cluster_id_(attempt.response);
+    if (!cluster_id) return "its response is not one of etcd";
+    servers_[attempt.server_index].has_answered = true;
+    vote_.record_answer(attempt.server_index, *cluster_id, get_time());
+    return vote_.is_outvoted(attempt.server_index, get_time()) ? kOutvotedError : "";
+  }
+
   static std::string get_attempt_error(const Attempt& attempt, CURLcode result) {
     if (result != CURLE_OK)
       return attempt.error[0] != '\0' ? attempt.error.data() : curl_easy_strerror(result);
@@ -285,15 +382,20 @@ class HedgedHttpClient::Loop {
 
   std::string describe_servers() const {
     std::vector<std::string> descriptions;
-    for (const Server& server : servers_) {
-      descriptions.push_back(
-          fmt::format("{} ({})", server.url, server.error.empty() ? "timeout" : server.error));
+    for (std::size_t index = 0; index < servers_.size(); ++index) {
+      const Server& server = servers_[index];
+      const std::string error = vote_.is_outvoted(index, get_time()) ? kOutvotedError : server.error;
+      descriptions.push_back(fmt::format("{} ({})", server.url, error.empty() ? "timeout" : error));
     }
     return fmt::format("{}", fmt::join(descriptions, ", "));
   }
 
   EtcdOptions options_;
   HttpRequest keepalive_;
+  ClusterIdParser parse_cluster_id_;
+  ClusterVote vote_;
+  const TimePoint vote_deadline_ =
+      get_time() + std::min<Duration>(kMaxVoteDuration, Duration(options_.timeout) / 4);
   std::unique_ptr<CURLM, CurlDeleter<curl_multi_cleanup>> multi_;
   std::vector<Server> servers_;
   std::size_t preferred_server_index_ = 0;
@@ -309,8 +411,8 @@ class HedgedHttpClient::Loop {
 };
 
 HedgedHttpClient::HedgedHttpClient(const std::vector<std::string>& urls, const EtcdOptions& options,
-                                   HttpRequest keepalive)
-    : loop_(std::make_unique<Loop>(urls, options, std::move(keepalive))) {}
+                                   HttpRequest keepalive, ClusterIdParser parse_cluster_id)
+    : loop_(std::make_unique<Loop>(urls, options, std::move(keepalive), parse_cluster_id)) {}
 
 HedgedHttpClient::~HedgedHttpClient() = default;
 

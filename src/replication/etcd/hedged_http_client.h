@@ -31,14 +31,19 @@ struct HttpRequest {
 std::optional<std::string> make_url(const std::string& origin);
 
 /// POSTs idempotent requests to equivalent servers, from a thread of its own. A request goes to the server
-/// that answered last, and to further ones while it has no answer. The first answer counts. Equal
-/// requests share their copies, so that a caller's repetitions add no load to slow servers.
+/// that answered last, and to further ones while it has no answer. The first answer counts, unless
+/// ClusterVote rejects its server. Equal requests share their copies, so that a caller's repetitions add no
+/// load to slow servers.
 class HedgedHttpClient {
  public:
   using ResultCallback = std::function<void(const HttpResult&)>;
 
+  /// Returns the id of the cluster that has sent a response body, or nothing if the body is invalid.
+  using ClusterIdParser = std::optional<std::uint64_t> (*)(const std::string& body);
+
   /// Posts `keepalive` to each server whose connection is idle. Throws Error.
-  HedgedHttpClient(const std::vector<std::string>& urls, const EtcdOptions& options, HttpRequest keepalive);
+  HedgedHttpClient(const std::vector<std::string>& urls, const EtcdOptions& options, HttpRequest keepalive,
+                   ClusterIdParser parse_cluster_id);
   /// Waits for a running callback, and drops the others.
   ~HedgedHttpClient();
 

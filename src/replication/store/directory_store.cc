@@ -163,7 +163,8 @@ std::shared_ptr<ConfigurationStore> open_store(std::string_view location) {
   if (!location.starts_with(kScheme) || location == kScheme) {
     throw Error(fmt::format("invalid store '{}'; expected file:DIRECTORY or etcd:HOST:PORT,...", location));
   }
-  return std::make_shared<detail::DirectoryStore>(std::filesystem::absolute(location.substr(kScheme.size())));
+  return detail::make_store<detail::DirectoryStore>(
+      std::filesystem::absolute(location.substr(kScheme.size())));
 }
 
 }  // namespace crpc::replication

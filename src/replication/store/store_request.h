@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "crpc/replication/configuration_store.h"
+#include "util/fork_detector.h"
 
 namespace crpc::replication::detail {
 
@@ -23,10 +25,10 @@ struct StoreRequest {
 class RequestStore : public ConfigurationStore {
  public:
   void read_record(std::string_view service, std::uint32_t shard_index, ReplyCallback callback) final {
-    submit_request({std::string(service), shard_index}, std::move(callback));
+    check_and_submit({std::string(service), shard_index}, std::move(callback));
   }
   void list_records(std::string_view service, ReplyCallback callback) final {
-    submit_request({std::string(service)}, std::move(callback));
+    check_and_submit({std::string(service)}, std::move(callback));
   }
   void create_record(std::string_view service, const ShardRecord& record, ReplyCallback callback) final {
     submit_write(service, std::nullopt, record, std::move(callback));
@@ -43,9 +45,26 @@ class RequestStore : public ConfigurationStore {
   void submit_write(std::string_view service, const std::optional<ShardRecord>& expected,
                     ShardRecord replacement, ReplyCallback callback) {
     replacement.revision = expected ? expected->revision + 1 : 1;
-    submit_request({std::string(service), replacement.shard_index, replacement, expected},
-                   std::move(callback));
+    check_and_submit({std::string(service), replacement.shard_index, replacement, expected},
+                     std::move(callback));
   }
+  void check_and_submit(StoreRequest request, ReplyCallback callback) {
+    fork_detector_.check_not_inherited("ConfigurationStore");
+    submit_request(std::move(request), std::move(callback));
+  }
+
+  crpc::detail::ForkDetector fork_detector_;
 };
+
+/// Creates a store that a forked child does not destroy, because its thread and connections are the parent's.
+template <class Store, class... Arguments>
+std::shared_ptr<ConfigurationStore> make_store(Arguments&&... arguments) {
+  return std::shared_ptr<Store>(new Store(std::forward<Arguments>(arguments)...),
+                                [fork_detector = crpc::detail::ForkDetector()](const Store* store) {
+                                  if (fork_detector.is_inherited())
+                                    return crpc::detail::retain_inherited_object(store);
+                                  delete store;
+                                });
+}
 
 }  // namespace crpc::replication::detail

@@ -33,7 +33,7 @@ def parse_settings() -> Settings:
     parser.add_argument("--binary-directory", type=Path, help="holds crpc-ledger and the chaos programs",
                         default=Path(__file__).resolve().parents[3] / "build/release/bin")
     parser.add_argument("--old-binary-directory", type=Path,
-                        help="holds crpc-ledger and crpc of an earlier release, for the scenarios that need one")
+                        help="holds the programs of an earlier release, for the scenarios that need one")
     parser.add_argument("--record-directory", type=Path,
                         help="keeps a new directory per scenario; without it, only a failed run is kept")
     parser.add_argument("--seed", type=int, default=1, help="seed of the faults and the workload")

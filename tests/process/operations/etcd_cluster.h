@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <optional>
 
 #include "cluster/child_process.h"
@@ -35,6 +36,7 @@ inline std::string get_private_host() {
 class EtcdCluster {
  public:
   static constexpr std::size_t kMemberCount = 3;
+  static constexpr std::size_t kQuotaBytes = 16 << 20;
 
   /// With `requires_tls`, clients need the certificate of get_options.
   explicit EtcdCluster(bool requires_tls = false) {
@@ -49,28 +51,32 @@ class EtcdCluster {
   std::string get_location() const {
     return fmt::format("etcd:{}", fmt::join(addresses_.begin(), addresses_.begin() + kMemberCount, ","));
   }
+  const std::string& get_address(std::size_t index) const { return addresses_[index]; }
   const replication::EtcdOptions& get_options() const { return options_; }
   std::shared_ptr<replication::ConfigurationStore> open_store() const {
     return replication::open_store(get_location(), options_);
   }
 
-  void start_member(std::size_t index) {
+  /// With `is_alone`, the member has lost its data, and starts a cluster of its own.
+  void start_member(std::size_t index, bool is_alone = false) {
     const std::string name = fmt::format("member{}", index);
     const std::string client_url = (options_.ca_file.empty() ? "http://" : "https://") + addresses_[index];
-    const std::string peer_url = "http://" + addresses_[kMemberCount + index];
+    const std::string peer_url =
+        "http://" + (is_alone ? make_listen_addresses(1)[0] : addresses_[kMemberCount + index]);
     ledger::Arguments arguments = {"-c",
                                    "exec \"$@\" 2>>\"$0\"",
                                    directory_.get_path(name + ".log"),
                                    "etcd",
                                    "--name=" + name,
-                                   "--data-dir=" + directory_.get_path(name),
+                                   "--data-dir=" + directory_.get_path(is_alone ? "alone" : name),
                                    "--listen-client-urls=" + client_url,
                                    "--advertise-client-urls=" + client_url,
                                    "--listen-peer-urls=" + peer_url,
                                    "--initial-advertise-peer-urls=" + peer_url,
-                                   "--initial-cluster=" + format_peers(),
+                                   "--initial-cluster=" + (is_alone ? name + "=" + peer_url : format_peers()),
                                    "--heartbeat-interval=30",
-                                   "--election-timeout=300"};
+                                   "--election-timeout=300",
+                                   fmt::format("--quota-backend-bytes={}", kQuotaBytes)};
     if (!options_.ca_file.empty()) {
       arguments.insert(arguments.end(),
                        {"--client-cert-auth", "--trusted-ca-file=" + options_.ca_file,
@@ -88,6 +94,15 @@ class EtcdCluster {
     run_shell_command(
         fmt::format("ETCDCTL_API=3 etcdctl --endpoints={} --command-timeout=60s {} >/dev/null 2>&1",
                     addresses_[0], arguments));
+  }
+  /// Writes values until etcd raises its NOSPACE alarm, and so rejects every write.
+  void exhaust_quota() const {
+    const std::string path = directory_.get_path("value");
+    std::ofstream(path) << std::string(1 << 20, 'x');
+    run_shell_command(fmt::format(
+        "export ETCDCTL_API=3 ETCDCTL_ENDPOINTS={}; until etcdctl alarm list | grep -q NOSPACE; do "
+        "etcdctl put filler <{} >/dev/null 2>&1 || true; done",
+        addresses_[0], path));
   }
   void save_snapshot() const { run_etcdctl("snapshot save " + directory_.get_path("snapshot")); }
   /// The members keep their names, addresses and cluster id.

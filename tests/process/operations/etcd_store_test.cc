@@ -1,3 +1,5 @@
+#include <sys/wait.h>
+
 #include "process/operations/etcd_cluster.h"
 #include "unit/replication/storage/store_contract.h"
 
@@ -92,6 +94,82 @@ TEST(EtcdStore, TlsAuthenticatesBothSides) {
   EXPECT_THAT(get_read_error(options), HasSubstr("SSL certificate problem"));
   EXPECT_NE(get_read_error({.ca_file = etcd.get_options().ca_file, .timeout = 500ms}), "");
   EXPECT_NE(get_read_error({.timeout = 500ms}), "");
+}
+
+TEST(EtcdStore, NewConnectionUsesThePresentContentsOfTheCaFile) {
+  const EtcdCluster etcd(/*requires_tls=*/true);
+  replication::EtcdOptions options = etcd.get_options();
+  options.ca_file = etcd.create_certificate("other");
+  const auto store = replication::open_store(etcd.get_location(), options);
+  ASSERT_THAT(read_shard(*store, "bank").error, HasSubstr("SSL certificate problem"));
+  std::ofstream(options.ca_file, std::ios::app) << read_whole_file(etcd.get_options().ca_file);
+  std::string error;
+  for (int attempt = 0; attempt < 10 && !(error = read_shard(*store, "bank").error).empty();) ++attempt;
+  EXPECT_EQ(error, "");
+}
+
+TEST(EtcdStore, OneHttpsMemberEnablesTlsForThoseWithoutAScheme) {
+  const std::vector<std::string> members = make_listen_addresses(2);
+  const auto store =
+      replication::open_store(fmt::format("etcd:{},https://{}", members[0], members[1]), {.timeout = 50ms});
+  EXPECT_THAT(read_shard(*store, "bank").error, HasSubstr("https://" + members[0]));
+}
+
+TEST(EtcdStore, MemberThatStartsAClusterOfItsOwnIsIgnored) {
+  EtcdCluster etcd;
+  const auto store = open_long_timeout_store(etcd);
+  const ShardRecord record = create_cluster(*store, "bank", make_shard_addresses(1))[0];
+  etcd.kill_member(0);
+  etcd.start_member(0, /*is_alone=*/true);
+  EXPECT_THAT(list_shards(*replication::open_store("etcd:" + etcd.get_address(0), {.timeout = 60s}), "bank"),
+              ::testing::IsEmpty());
+  // Both other members must have answered, as they do for a process that has run for a while.
+  for (const std::size_t index : {1, 2})
+    list_shards(*replication::open_store("etcd:" + etcd.get_address(index), {.timeout = 60s}), "bank");
+  const StoreReply expected = read_shard(*store, "bank");
+  ASSERT_THAT(expected.records, ::testing::ElementsAre(record));
+
+  for (const std::size_t index : {1, 2}) etcd.signal_member(index, SIGSTOP);
+  auto reply = std::async(std::launch::async, [&] { return read_shard(*store, "bank"); });
+  EXPECT_EQ(reply.wait_for(1s), std::future_status::timeout);
+  for (const std::size_t index : {1, 2}) etcd.signal_member(index, SIGCONT);
+  EXPECT_EQ(reply.get().records, expected.records);
+  EXPECT_EQ(read_shard(*store, "bank").store_id, expected.store_id);
+}
+
+TEST(EtcdStore, ReadReportsThatAFullStoreRejectsWrites) {
+  const EtcdCluster etcd;
+  const auto store = open_long_timeout_store(etcd);
+  create_cluster(*store, "bank", make_shard_addresses(1));
+  EXPECT_EQ(read_shard(*store, "bank").write_error, "");
+  etcd.exhaust_quota();
+  const StoreReply reply = read_shard(*store, "bank");
+  EXPECT_EQ(reply.records.size(), 1U) << reply.error;
+  EXPECT_THAT(reply.write_error, HasSubstr("NOSPACE"));
+}
+
+TEST(ConfigurationStore, ForkedChildCannotUseAnInheritedStoreAndDestroysItAtOnce) {
+  const TemporaryDirectory directory;
+  for (const std::string& location :
+       {"file:" + directory.get_path("store"), "etcd:" + make_listen_addresses(1)[0]}) {
+    auto store = replication::open_store(location, {.timeout = 50ms});
+    read_shard(*store, "bank");
+    const pid_t child = fork();
+    if (child == 0) {
+      alarm(30);
+      int exit_code = 1;
+      try {
+        store->read_record("bank", 0, [](const StoreReply&) {});
+      } catch (const Error&) {
+        exit_code = 0;
+      }
+      store.reset();
+      _exit(exit_code);
+    }
+    int status = 0;
+    ASSERT_EQ(waitpid(child, &status, 0), child);
+    EXPECT_EQ(status, 0) << location;
+  }
 }
 
 TEST(EtcdStore, InvalidOptionsAreRefused) {

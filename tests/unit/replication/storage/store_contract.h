@@ -58,7 +58,8 @@ inline void check_register_semantics(ConfigurationStore& store) {
   }
   EXPECT_EQ(replication::list_shards(store, "bank"), records);
   EXPECT_THAT(read_shard(store, "bank", 11).records, ElementsAre(records[11]));
-  EXPECT_THAT(read_shard(store, "bank", 12), ::testing::FieldsAre("", ::testing::IsEmpty(), ::testing::_));
+  EXPECT_THAT(read_shard(store, "bank", 12),
+              ::testing::FieldsAre("", ::testing::IsEmpty(), ::testing::_, ""));
 
   const ShardRecord swapped = raise_epoch(store, "bank", records[1], 5).records.at(0);
   EXPECT_EQ(swapped.revision, 2U);
@@ -68,7 +69,7 @@ inline void check_register_semantics(ConfigurationStore& store) {
   ++foreign_record.cluster_id;
   EXPECT_THAT(raise_epoch(store, "bank", foreign_record).records, ElementsAre(swapped));
   EXPECT_THAT(raise_epoch(store, "absent", swapped),
-              ::testing::FieldsAre("", ::testing::IsEmpty(), ::testing::_));
+              ::testing::FieldsAre("", ::testing::IsEmpty(), ::testing::_, ""));
   EXPECT_THAT([&] { replication::create_cluster(store, "bank", make_shard_addresses(12)); },
               throws_error("already exists"));
   EXPECT_THAT(
