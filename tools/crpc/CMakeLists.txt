@@ -1,4 +1,5 @@
-add_executable(crpc_tool closed_streams.cc cluster_commands.cc commands.cc main.cc output.cc shard_report.cc)
+add_executable(crpc_tool closed_streams.cc cluster_commands.cc commands.cc main.cc output.cc
+  recovery_proposal.cc shard_report.cc shard_state.cc)
 set_target_properties(crpc_tool PROPERTIES OUTPUT_NAME crpc)
 target_compile_definitions(crpc_tool PRIVATE CRPC_VERSION="${PROJECT_VERSION}")
 find_package(Boost REQUIRED)

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "crpc/replication/administration.h"
+#include "recovery_proposal.h"
 #include "shard_report.h"
 
 namespace crpc_tool {
@@ -62,22 +63,56 @@ class ShardOperation {
   /// Returns the state before the operation.
   const ShardReport& get_report() const { return report_; }
 
-  /// Sends `request` to `address`, and waits until a primary serves a later epoch. That should be
-  /// `expected_primary`, unless its port is 0.
-  template <class Request>
-  ExitCode run_request(const crpc::Method<Request, replication::EmptyMessage>& method, const Request& request,
-                       const crpc::Address& address, const crpc::Address& expected_primary) {
-    const auto result = method.call_blocking(connection_.open_session(report_.record, address), request,
-                                             connection_.get_call_options());
-    if (!result.is_ok() && result.execution != crpc::Execution::kUnknown)
-      return report_failure(arguments_,
-                            fmt::format("{} refused: {}", address.to_string(), result.error_message));
+  ExitCode transfer_primary(const crpc::Address& primary, const crpc::Address& target) {
+    const auto result = call_replica(replication::kTransferPrimary, {target}, primary);
+    if (is_refusal(result)) return report_refusal(primary, result);
+    return wait_for_primary(report_.record, report_.get_epoch() + 1, target);
+  }
 
+  ExitCode recover_shard(const RecoveryProposal& proposal) {
+    const replication::RecoveryPlan& plan = proposal.plan;
+    replication::Epoch min_epoch = (replication::get_recovery_generation(plan.known_epoch) + 1)
+                                   << replication::kRecoveryGenerationShift;
+    auto result = call_replica(replication::kExecuteRecoveryPlan, plan, proposal.source);
+    if (result.status == crpc::Status::kUnknownMethod) {  // A replica of an earlier release.
+      min_epoch = plan.known_epoch + 1;
+      result = call_replica(replication::kRecoverShard, {plan.last_epoch, plan.last_index}, proposal.source);
+    }
+    if (is_refusal(result)) return report_refusal(proposal.source, result);
+    replication::ShardRecord record = report_.record;
+    record.addresses = plan.addresses;
+    record.members = record.next_members = {};
+    return wait_for_primary(record, min_epoch, {});
+  }
+
+ private:
+  using EmptyResult = crpc::TypedResult<replication::EmptyMessage>;
+
+  template <class Request>
+  EmptyResult call_replica(const crpc::Method<Request, replication::EmptyMessage>& method,
+                           const Request& request, const crpc::Address& address) {
+    return method.call_blocking(connection_.open_session(report_.record, address), request,
+                                connection_.get_call_options());
+  }
+
+  static bool is_refusal(const EmptyResult& result) {
+    return !result.is_ok() && result.execution != crpc::Execution::kUnknown;
+  }
+
+  ExitCode report_refusal(const crpc::Address& address, const EmptyResult& result) const {
+    return report_failure(arguments_,
+                          fmt::format("{} refused: {}", address.to_string(), result.error_message));
+  }
+
+  /// Waits until a primary serves in `min_epoch` or later. That should be `expected_primary`, unless its port
+  /// is 0.
+  ExitCode wait_for_primary(const replication::ShardRecord& record, replication::Epoch min_epoch,
+                            const crpc::Address& expected_primary) {
     const auto deadline = std::chrono::steady_clock::now() + wait_time_;
     while (true) {
-      const ShardReport report = connection_.fetch_reports({report_.record}).front();
+      const ShardReport report = connection_.fetch_reports({record}).front();
       const ReplicaReport* primary = report.find_primary();
-      if (primary != nullptr && report.get_epoch() > report_.get_epoch()) {
+      if (primary != nullptr && report.get_epoch() >= min_epoch) {
         const std::string outcome =
             fmt::format("{} is the primary of shard {} in epoch {}", primary->address.to_string(),
                         report.record.shard_index, report.get_epoch());
@@ -98,32 +133,11 @@ class ShardOperation {
     }
   }
 
- private:
   const Arguments& arguments_;
   std::chrono::seconds wait_time_;
   ClusterConnection connection_;
   ShardReport report_;
 };
-
-std::string describe_possible_loss(const ShardReport& report, const replication::ReplicaStatus& best_copy) {
-  std::string text = fmt::format(
-      "The best copy is that of {}, whose log {}. Recovery loses every confirmed update that it lacks.",
-      best_copy.address.to_string(),
-      best_copy.last_index == 0
-          ? "is empty, so all data is lost"
-          : fmt::format("ends at entry {} of epoch {}", best_copy.last_index, best_copy.last_epoch));
-  if (best_copy.last_epoch < report.get_epoch()) {
-    text +=
-        fmt::format(" It has no entry of the epochs {} to {}.", best_copy.last_epoch + 1, report.get_epoch());
-  }
-  for (const ReplicaReport& replica : report.replicas) {
-    if (!replica.status || replica.status->role == replication::ReplicaRole::kFailed ||
-        !replica.status->has_state)
-      text +=
-          fmt::format(" {} may have a better copy, which would be discarded.", replica.address.to_string());
-  }
-  return text;
-}
 
 }  // namespace
 
@@ -183,8 +197,7 @@ ExitCode run_shard_transfer(const Arguments& arguments, const ClusterArguments& 
   const ReplicaReport* primary = report.find_primary();
   if (primary == nullptr)
     return report_failure(arguments, "the shard has no primary: " + report.get_refusal_reason());
-  if (primary->address != target)
-    return operation.run_request(replication::kTransferPrimary, {target}, primary->address, target);
+  if (primary->address != target) return operation.transfer_primary(primary->address, target);
   print_outcome(arguments, target.to_string() + " already is the primary", describe_shard(report));
   return kSuccess;
 }
@@ -207,29 +220,17 @@ ExitCode run_shard_recover(const Arguments& arguments, const ClusterArguments& c
   const ShardReport& report = operation.get_report();
   Json details = describe_shard(report);
   if (!arguments.prints_json) print_shard_table({report});
-  const ReplicaReport* best_copy = report.find_best_copy();
-  if (best_copy == nullptr || !best_copy->status)
-    return report_failure(arguments, "no replica with a usable copy answers", kCallFailed, details);
-  const replication::ReplicaStatus& status = *best_copy->status;
-  if (status.is_serving && status.store_error.empty())
-    return report_failure(arguments, "the shard serves calls, and needs no recovery", kCallFailed, details);
-
-  const std::string position = fmt::format("{}:{}", status.last_epoch, status.last_index);
-  // The log of a serving primary grows, and has everything that was confirmed.
-  const std::string confirmation = status.is_serving ? "none" : position;
-  const std::string possible_loss = status.is_serving
-                                        ? "The primary serves, so recovery only rewrites the store's record."
-                                        : describe_possible_loss(report, status);
-  if (!arguments.prints_json) print_line(possible_loss);
-  if (cluster.accepted_position != confirmation) {
-    details.update({{"possible_loss", possible_loss}, {"accept_loss_after", confirmation}});
+  const RecoveryProposal proposal = propose_recovery(report);
+  if (!proposal.refusal.empty()) return report_failure(arguments, proposal.refusal, kCallFailed, details);
+  if (!arguments.prints_json) print_line(escape_line(proposal.description));
+  if (cluster.accepted_position != proposal.confirmation) {
+    details.update({{"possible_loss", proposal.description}, {"accept_loss_after", proposal.confirmation}});
     return report_failure(arguments,
-                          "nothing was changed; to recover, add --accept-loss-after " + confirmation,
+                          "nothing was changed; to recover, add --accept-loss-after " + proposal.confirmation,
                           kCallFailed, details);
   }
   std::fflush(stdout);
-  return operation.run_request(replication::kRecoverShard, {status.last_epoch, status.last_index},
-                               best_copy->address, {});
+  return operation.recover_shard(proposal);
 }
 
 }  // namespace crpc_tool

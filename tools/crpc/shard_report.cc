@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
+#include <utility>
 
 #include "crpc/replication/administration.h"
 #include "crpc/replication/sharded_session.h"
@@ -13,16 +15,6 @@ namespace {
 using crpc::replication::BackupStatus;
 using crpc::replication::ReplicaRole;
 using crpc::replication::ReplicaStatus;
-
-std::vector<ReplicaReport> list_replicas(const crpc::replication::ShardRecord& record) {
-  std::vector<ReplicaReport> replicas;
-  for (const crpc::Address& address : record.addresses) replicas.push_back({address});
-  for (const crpc::replication::Member& member : record.members) {
-    if (member.id != 0 && std::ranges::count(replicas, member.address, &ReplicaReport::address) == 0)
-      replicas.push_back({member.address});
-  }
-  return replicas;
-}
 
 /// Returns what the primary knows of `replica`: no lag for itself, and nothing if there is no primary.
 std::optional<BackupStatus> find_progress(const ShardReport& report, const ReplicaReport& replica) {
@@ -57,6 +49,7 @@ Json describe_replica(const ShardReport& report, const ReplicaReport& replica) {
                       {"applied_index", status.applied_index}});
   if (!status.reason.empty()) description["reason"] = status.reason;
   if (!status.store_error.empty()) description["store_error"] = status.store_error;
+  if (!status.reported_loss.empty()) description["reported_loss"] = status.reported_loss;
   return description;
 }
 
@@ -70,7 +63,11 @@ void print_shard_problems(const ShardReport& report) {
         print_line(fmt::format("shard {}, {}: {}", index, replica.address.to_string(), escape_line(problem)));
     };
     print_problem(replica.error);
-    if (std::ranges::count(report.record.addresses, replica.address) == 0) print_problem("is being replaced");
+    if (std::ranges::count(list_record_addresses(report.record), replica.address) == 0) {
+      print_problem("is not in the store's record");
+    } else if (std::ranges::count(report.record.addresses, replica.address) == 0) {
+      print_problem("is being replaced");
+    }
     if (const auto progress = find_progress(report, replica); progress && progress->copied_bytes > 0)
       print_problem(fmt::format("has received {} bytes of a snapshot", progress->copied_bytes));
     if (!replica.status) continue;
@@ -79,61 +76,11 @@ void print_shard_problems(const ShardReport& report) {
         (report.find_primary() != nullptr && replica.status->reason != replica.status->store_error))
       print_problem(replica.status->reason);
     print_problem(replica.status->store_error);
+    print_problem(replica.status->reported_loss);
   }
 }
 
 }  // namespace
-
-crpc::replication::Epoch ShardReport::get_epoch() const {
-  crpc::replication::Epoch epoch = record.epoch;
-  for (const ReplicaReport& replica : replicas) {
-    if (replica.status) epoch = std::max(epoch, replica.status->epoch);
-  }
-  return epoch;
-}
-
-const ReplicaReport* ShardReport::find_primary() const {
-  for (const ReplicaReport& replica : replicas) {
-    if (replica.status && replica.status->is_serving && replica.status->epoch == get_epoch()) return &replica;
-  }
-  return nullptr;
-}
-
-const ReplicaReport* ShardReport::find_best_copy() const {
-  if (const ReplicaReport* primary = find_primary()) return primary;
-  const ReplicaReport* best_copy = nullptr;
-  std::pair<crpc::replication::Epoch, std::uint64_t> best_position;
-  for (const ReplicaReport& replica : replicas) {
-    if (!replica.status || replica.status->role == ReplicaRole::kFailed || !replica.status->has_state)
-      continue;
-    const std::pair position(replica.status->last_epoch, replica.status->last_index);
-    if (best_copy != nullptr && position <= best_position) continue;
-    best_copy = &replica;
-    best_position = position;
-  }
-  return best_copy;
-}
-
-bool ShardReport::is_healthy() const {
-  const ReplicaReport* primary = find_primary();
-  return primary != nullptr && primary->status && primary->status->is_healthy &&
-         std::ranges::all_of(replicas, [](const ReplicaReport& replica) {
-           return replica.status && replica.status->is_ready;
-         });
-}
-
-std::string ShardReport::get_refusal_reason() const {
-  if (find_primary() != nullptr) return {};
-  const auto has_reason = [](const ReplicaReport* replica) {
-    return replica != nullptr && replica->status && !replica->status->reason.empty();
-  };
-  const ReplicaReport* source = find_best_copy();
-  for (const ReplicaReport& replica : replicas) {
-    if (!has_reason(source)) source = &replica;
-  }
-  if (has_reason(source) && source->status) return source->status->reason;
-  return find_best_copy() != nullptr ? "no primary answers" : "no replica answers";
-}
 
 ClusterConnection::ClusterConnection(const crpc::Credentials& credentials, std::string service,
                                      crpc::Duration timeout)
@@ -153,32 +100,40 @@ std::vector<ShardReport> ClusterConnection::fetch_reports(
   constexpr std::size_t kMaxPendingCount = 1200;
   std::vector<ShardReport> reports;
   reports.reserve(records.size());
-  for (const crpc::replication::ShardRecord& record : records)
-    reports.push_back({record, list_replicas(record)});
+  for (const crpc::replication::ShardRecord& record : records) reports.push_back({record});
   std::size_t pending_count = 0;
   bool has_status = false;
   std::string key_error;
-  for (ShardReport& report : reports) {
-    for (ReplicaReport& replica : report.replicas) {
-      while (pending_count == kMaxPendingCount) endpoint_.run_once();
-      ++pending_count;
-      const auto store_result = [&](const crpc::TypedResult<ReplicaStatus>& result) {
-        if (result.is_ok()) {
-          replica.status = result.get_response();
-          has_status = true;
-        } else {
-          replica.error = fmt::format("{}: {}", to_string(result.status), result.error_message);
-          if (result.status == crpc::Status::kPermissionDenied ||
-              result.status == crpc::Status::kAuthenticationFailed)
-            key_error = fmt::format("{}: {}", replica.address.to_string(), replica.error);
-        }
-        --pending_count;
-      };
-      crpc::replication::kGetStatus.call(open_session(report.record, replica.address), {}, call_options_,
-                                         store_result);
+  const auto store_result = [&](ReplicaReport* replica, const crpc::TypedResult<ReplicaStatus>& result) {
+    if (result.is_ok()) {
+      replica->status = result.get_response();
+      has_status = true;
+    } else {
+      replica->error = fmt::format("{}: {}", to_string(result.status), result.error_message);
+      replica->is_wrong_service = result.status == crpc::Status::kWrongService;
+      if (result.status == crpc::Status::kPermissionDenied ||
+          result.status == crpc::Status::kAuthenticationFailed)
+        key_error = fmt::format("{}: {}", replica->address.to_string(), replica->error);
     }
+    --pending_count;
+  };
+  for (bool has_new_replicas = true; std::exchange(has_new_replicas, false);) {
+    for (ShardReport& report : reports) {
+      const std::size_t known_count = report.replicas.size();
+      report.add_missing_replicas();
+      for (ReplicaReport& replica : std::span(report.replicas).subspan(known_count)) {
+        while (pending_count == kMaxPendingCount) endpoint_.run_once();
+        ++pending_count;
+        has_new_replicas = true;
+        crpc::replication::kGetStatus.call(
+            open_session(report.record, replica.address), {}, call_options_,
+            [&store_result, &replica](const crpc::TypedResult<ReplicaStatus>& result) {
+              store_result(&replica, result);
+            });
+      }
+    }
+    while (pending_count > 0) endpoint_.run_once();
   }
-  while (pending_count > 0) endpoint_.run_once();
   // The shards may be serving, so they must not be reported as down.
   if (!has_status && !key_error.empty())
     throw crpc::Error("no replica accepts the key of --key-file; " + key_error);
@@ -199,15 +154,17 @@ Json describe_shard(const ShardReport& report) {
 
 void print_shard_table(const std::vector<ShardReport>& reports) {
   std::size_t address_width = 0;
+  std::size_t epoch_width = std::string_view("EPOCH").size();
   for (const ShardReport& report : reports) {
+    epoch_width = std::max(epoch_width, fmt::formatted_size("{}", report.get_epoch()));
     for (const ReplicaReport& replica : report.replicas)
       address_width = std::max(address_width, replica.address.to_string().size());
   }
   const auto print_row = [&](const auto& shard, const auto& epoch, std::string_view health,
                              std::string_view address, std::string_view role, std::string_view ready,
                              std::string_view index, std::string_view lag) {
-    print_line(fmt::format("{:>5}  {:>5}  {:<8}  {:<{}}  {:<11}  {:<5}  {:>12}  {:>8}", shard, epoch, health,
-                           address, address_width, role, ready, index, lag));
+    print_line(fmt::format("{:>5}  {:>{}}  {:<8}  {:<{}}  {:<11}  {:<5}  {:>12}  {:>8}", shard, epoch,
+                           epoch_width, health, address, address_width, role, ready, index, lag));
   };
   print_row("SHARD", "EPOCH", "STATE", "ADDRESS", "ROLE", "READY", "LAST INDEX", "LAG");
   for (const ShardReport& report : reports) {

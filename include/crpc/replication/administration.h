@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "crpc/replication/recovery.h"
 #include "crpc/replication/replica_status.h"
 #include "crpc/typed.h"
 
@@ -27,9 +28,13 @@ struct RecoverRequest {
 /// Any replica answers this.
 inline constexpr Method<EmptyMessage, ReplicaStatus> kGetStatus{0xFF30};
 
-/// These two respond once the change has begun; kGetStatus shows its progress. The first goes to the primary.
+/// These three respond once the change has begun; kGetStatus shows its progress. The first goes to the
+/// primary.
 inline constexpr Method<TransferRequest, EmptyMessage> kTransferPrimary{0xFF32};
 /// Continues the shard from the copy of the replica that is called. Updates that this copy lacks are lost.
+inline constexpr Method<RecoveryPlan, EmptyMessage> kExecuteRecoveryPlan{0xFF34};
+/// The same without a plan, for tools and replicas of earlier releases. A replica that does not serve refuses
+/// it if the shard has moved since the store's record.
 inline constexpr Method<RecoverRequest, EmptyMessage> kRecoverShard{0xFF33};
 
 }  // namespace crpc::replication

@@ -24,6 +24,8 @@ struct RecoveryPlan {
   Epoch known_epoch = 0;
   /// Nonzero if the operator accepts no loss, so the replica must be the serving primary.
   std::uint8_t is_lossless = 0;
+  /// Nonzero if the operator accepts a ReplicaStatus::reported_loss. The record may then be current.
+  std::uint8_t accepts_reported_loss = 0;
   /// The addresses that the store's record has, and those that replace them.
   ShardAddresses stored_addresses{};
   ShardAddresses addresses{};

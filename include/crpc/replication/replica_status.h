@@ -63,6 +63,16 @@ struct ReplicaStatus {
   std::uint64_t result_checksum = 0;
   /// Empty unless it is the primary.
   std::vector<BackupStatus> backups;
+
+  /// The cluster of its data, or of its record while `epoch` is 0. Zero from a replica of an earlier release,
+  /// which also leaves the following fields empty.
+  ClusterId cluster_id = 0;
+  /// The newest that it has read. The store may have lost that one.
+  std::optional<ShardRecord> record;
+  /// The processes of its shard that have recently asked it for a vote.
+  std::vector<Address> recent_peers;
+  /// A confirmed update that a client has found missing, until a recovery accepts that loss. Otherwise empty.
+  std::string reported_loss;
 };
 
 /// Calls X(name, Prometheus type, description) for each number in ReplicaStatistics.

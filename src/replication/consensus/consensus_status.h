@@ -53,8 +53,12 @@ struct ConsensusCounters {
 struct ConsensusStatus {
   Member self;
   ConsensusRole role = ConsensusRole::kBackup;
+  ClusterId cluster_id = 0;
   Epoch epoch = 0;
   std::optional<Address> primary;
+  /// See ReplicaStatus for these two.
+  std::optional<ShardRecord> record;
+  std::vector<Address> recent_peers;
   bool is_member = false;
   bool is_ready = false;
   /// Only on the primary: it serves, and all three addresses have current members.

@@ -23,6 +23,8 @@ struct RecoveredLog {
   std::uint64_t checkpoint_bytes = 0;
   /// The entries from checkpoint.index + 1 on.
   std::vector<LogEntry> entries;
+  /// That of save_shard_count for the cluster of `shard`. Zero if there was none, as in an earlier release.
+  std::uint32_t shard_count = 0;
 };
 
 /// Numbers the ordered operations of a LogStorage, from 1.
@@ -53,6 +55,8 @@ class LogStorage {
   /// start_checkpoint.
   virtual std::optional<Buffer> read_checkpoint() = 0;
 
+  /// Not an ordered operation, but it precedes those of the groups that have not been started.
+  virtual void save_shard_count(ClusterId cluster_id, std::uint32_t shard_count) = 0;
   virtual StorageOperationId save_epoch(const ShardIdentity& shard, Epoch epoch) = 0;
   /// Drops the entries from `index` on, and stores `entry` there. A crash may leave only the drop. `index` is
   /// above the checkpoint's, and at most one above the last entry's.

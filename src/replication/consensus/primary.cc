@@ -62,6 +62,10 @@ void Primary::handle_tick(const BackupReport& own_report) {
   }
 }
 
+void Primary::announce_primary(const Address& address) {
+  process_.send_request(address, Lane::kControl, HeartbeatRequest{get_progress()});
+}
+
 void Primary::poll() {
   advance_quorum();
   LogIndex retention_index = copies_.get_retention_index();

@@ -35,6 +35,8 @@ class Primary {
   void update_record(const ShardRecord& record);
   void handle_report(const Member& sender, BackupReport report);
   void handle_tick(const BackupReport& own_report);
+  /// Tells a process that is not a peer where the primary runs. Its report is ignored.
+  void announce_primary(const Address& address);
   void poll();
 
  private:

@@ -24,6 +24,14 @@ const ShardRecord* RecordClient::get_current_record() const {
   return record_ && get_version(*record_) >= process_.version && !is_record_restored() ? &*record_ : nullptr;
 }
 
+std::vector<Address> RecordClient::list_outdated_addresses() const {
+  if (!is_store_outdated() || !stored_record_ || !record_) return {};
+  std::vector<Address> addresses = list_addresses(*stored_record_);
+  for (const Address& address : list_addresses(*record_)) std::erase(addresses, address);
+  std::erase(addresses, process_.self.address);
+  return addresses;
+}
+
 void RecordClient::request_swap(const ShardRecord& expected, const ShardRecord& replacement) {
   if (!swap_ || swap_->requested != replacement) {
     swap_ = {replacement, replacement, {}, 0};

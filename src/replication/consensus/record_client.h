@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "replication/consensus/process_state.h"
 
@@ -28,6 +29,8 @@ class RecordClient {
   StoreId get_store_id() const { return store_id_; }
   bool is_record_restored() const { return record_ && record_->store_id == restored_store_id_; }
   bool is_store_outdated() const { return !outdated_reason_.empty(); }
+  /// Returns the addresses that only an outdated store's record has. The operator's tool asks those.
+  std::vector<Address> list_outdated_addresses() const;
   /// Why the store cannot be used, or an empty string.
   const std::string& get_error() const { return is_store_outdated() ? outdated_reason_ : request_error_; }
 
@@ -35,6 +38,8 @@ class RecordClient {
   /// failure: the outcome is known once get_record() is newer than `expected`. A member also raises the
   /// commit position, unless this is a recovery.
   void request_swap(const ShardRecord& expected, const ShardRecord& replacement);
+  /// The next poll reads the record.
+  void request_read() { read_time_.reset(); }
   /// Returns true if get_record() has changed.
   bool handle_reply(StoreRequestId id, const StoreReply& reply);
   void poll();

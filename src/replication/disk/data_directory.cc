@@ -10,6 +10,7 @@
 #include "replication/disk/checkpoint_file.h"
 #include "replication/disk/instance_marker.h"
 #include "replication/disk/segment_writer.h"
+#include "replication/disk/shard_count_file.h"
 #include "replication/disk/task_thread.h"
 #include "util/entropy.h"
 
@@ -37,7 +38,8 @@ class DataDirectory final : public LogStorage {
                       state.epoch,
                       {state.checkpoint_epoch, state.checkpoint_index},
                       state.checkpoint_bytes,
-                      std::move(replayed.entries)};
+                      std::move(replayed.entries),
+                      read_shard_count(*files_, state.cluster_id)};
     checkpoint_number_ = state.checkpoint_number;
     if (checkpoint_number_ != 0) {
       checkpoint_reader_.emplace(*files_, FileIdentity{directory_id_, checkpoint_number_},
@@ -62,6 +64,10 @@ class DataDirectory final : public LogStorage {
     read_chunks_.pop_front();
     --requested_chunk_count_;
     return chunk;
+  }
+
+  void save_shard_count(ClusterId cluster_id, std::uint32_t shard_count) override {
+    post_disk_task(DiskLane::kLog, [=, this] { write_shard_count(*files_, cluster_id, shard_count); });
   }
 
   StorageOperationId save_epoch(const ShardIdentity& shard, Epoch epoch) override {

@@ -1,5 +1,6 @@
 #include "api/prometheus.h"
 #include "crpc/replication/administration.h"
+#include "replication/store/record_format.h"
 #include "replication/wire/message_codec.h"
 
 namespace crpc::replication {
@@ -14,6 +15,33 @@ static auto tie_fields(FieldOrder, ReplicaStatus& value) {
                   value.is_serving, value.is_healthy, value.reason, value.store_error, value.last_epoch,
                   value.last_index, value.commit_index, value.applied_index, value.has_state,
                   value.result_checksum, value.backups);
+}
+
+/// The fields after those of tie_fields are a tail, which earlier releases neither send nor read.
+static void write_status(MessageWriter& writer, const ReplicaStatus& status) {
+  writer.write_field(status);
+  writer.write_field(status.cluster_id);
+  writer.write_field(status.record ? encode_record(*status.record) : std::string());
+  writer.write_field(status.recent_peers);
+  writer.write_field(status.reported_loss);
+}
+
+static bool read_status(MessageReader& reader, ReplicaStatus& status) {
+  TailField<ClusterId> cluster_id;
+  reader.read_field(status);
+  reader.read_field(cluster_id);
+  if (!cluster_id) return !reader.is_truncated();
+  status.cluster_id = *cluster_id;
+  std::string record;
+  reader.read_field(record);
+  reader.read_field(status.recent_peers);
+  reader.read_field(status.reported_loss);
+  try {
+    if (!record.empty()) status.record = decode_record(record, "in a replica's status");
+  } catch (const Error&) {
+    return false;
+  }
+  return !reader.is_truncated();
 }
 
 }  // namespace detail
@@ -41,20 +69,20 @@ namespace crpc {
 
 std::size_t Codec<replication::ReplicaStatus>::get_encoded_size(const replication::ReplicaStatus& status) {
   replication::detail::MessageWriter counter(nullptr);
-  counter.write_field(status);
+  replication::detail::write_status(counter, status);
   return counter.get_size();
 }
 
 void Codec<replication::ReplicaStatus>::encode_message(const replication::ReplicaStatus& status,
                                                        std::span<std::byte> output) {
-  replication::detail::MessageWriter(output.data()).write_field(status);
+  replication::detail::MessageWriter writer(output.data());
+  replication::detail::write_status(writer, status);
 }
 
 bool Codec<replication::ReplicaStatus>::decode_message(ByteView input, replication::ReplicaStatus& status) {
   replication::detail::MessageReader reader(input);
   status = {};
-  reader.read_field(status);
-  return !reader.is_truncated();
+  return replication::detail::read_status(reader, status);
 }
 
 }  // namespace crpc

@@ -76,7 +76,10 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
                        .applied_index = source.applied_index,
                        .has_state = source.has_state,
                        .result_checksum = state != nullptr ? state->get_checksum() : status_.result_checksum,
-                       .backups = has_failed ? std::vector<BackupStatus>() : list_backups(source)};
+                       .backups = has_failed ? std::vector<BackupStatus>() : list_backups(source),
+                       .cluster_id = source.cluster_id,
+                       .record = source.record,
+                       .recent_peers = source.recent_peers};
   serving_.set_reasons(status.reason, describe_refusal(status));
   publish_gauges(status, source);
   if (state != nullptr) {

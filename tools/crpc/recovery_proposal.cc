@@ -1,0 +1,160 @@
+#include "recovery_proposal.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+
+namespace crpc_tool {
+namespace {
+
+/// Returns why the replicas cannot all be of the record's shard, or an empty string.
+std::string explain_mixed_replicas(const ShardReport& report) {
+  std::map<crpc::replication::ClusterId, std::vector<std::string>> clusters;
+  bool has_foreign_replica = false;
+  for (const ReplicaReport& replica : report.replicas) {
+    if (replica.is_wrong_service && report.record.epoch == 0) {
+      return fmt::format(
+          "{} is not a replica of shard {} of {}, so check the --shard options of 'crpc cluster create': {}",
+          replica.address.to_string(), report.record.shard_index, report.record.shard_count, replica.error);
+    }
+    has_foreign_replica |= report.is_foreign(replica);
+    if (replica.status && replica.status->epoch > 0 && replica.status->cluster_id != 0)
+      clusters[replica.status->cluster_id].push_back(replica.address.to_string());
+  }
+  if (clusters.size() <= 1 && !has_foreign_replica) return {};
+  std::vector<std::string> parts;
+  if (has_foreign_replica) parts.push_back(fmt::format("{:016x} in the store", report.record.cluster_id));
+  for (const auto& [cluster_id, addresses] : clusters)
+    parts.push_back(fmt::format("{:016x} at {}", cluster_id, fmt::join(addresses, " and ")));
+  return fmt::format("the data is of different clusters: {}. Check the store and each data directory's path",
+                     fmt::join(parts, ", "));
+}
+
+/// Chooses among the stored addresses and those of a record that the store has lost.
+crpc::replication::ShardAddresses choose_addresses(const ShardReport& report) {
+  const crpc::replication::ShardRecord& stored = report.record;
+  const crpc::replication::ShardRecord* lost = report.find_lost_record();
+  if (lost == nullptr) return stored.addresses;
+  const auto get_rank = [&](const crpc::Address& address) {
+    const auto replica = std::ranges::find(report.replicas, address, &ReplicaReport::address);
+    const bool is_stored = std::ranges::count(stored.addresses, address) > 0;
+    const bool is_in_lost_record = std::ranges::count(lost->addresses, address) > 0;
+    // No primary has acted on such an address, so the operator has probably written it after the loss.
+    const bool is_requested =
+        is_stored && (stored.cluster_id != lost->cluster_id ||
+                      (stored.epoch > 0 && std::ranges::count(stored.members, address,
+                                                              &crpc::replication::Member::address) == 0));
+    const bool is_running = replica != report.replicas.end() && replica->status;
+    return std::tuple(is_stored && is_in_lost_record, is_running, is_requested, is_in_lost_record);
+  };
+  std::vector<crpc::Address> candidates(stored.addresses.begin(), stored.addresses.end());
+  for (const crpc::Address& address : lost->addresses)
+    if (std::ranges::count(candidates, address) == 0) candidates.push_back(address);
+  std::ranges::sort(candidates, std::greater(),
+                    [&](const crpc::Address& address) { return std::pair(get_rank(address), address); });
+  candidates.resize(stored.addresses.size());
+
+  crpc::replication::ShardAddresses addresses = stored.addresses;
+  for (crpc::Address& address : addresses) {
+    if (std::ranges::count(candidates, address) > 0) continue;
+    address = *std::ranges::find_if(candidates, [&](const crpc::Address& candidate) {
+      return std::ranges::count(addresses, candidate) == 0;
+    });
+  }
+  return addresses;
+}
+
+std::string describe_log_end(const crpc::replication::ReplicaStatus& status) {
+  return fmt::format("ends at entry {} of epoch {}", status.last_index, status.last_epoch);
+}
+
+/// Only clocks order two recoveries that know nothing of each other, so a lower epoch can be the later one.
+bool may_continue_later_recovery(const ShardReport& report, const crpc::replication::ReplicaStatus& copy,
+                                 const crpc::replication::ReplicaStatus& best_copy) {
+  const std::uint64_t generation = crpc::replication::get_recovery_generation(copy.last_epoch);
+  return generation > 0 && copy.last_epoch != best_copy.last_epoch &&
+         (generation != crpc::replication::get_recovery_generation(best_copy.last_epoch) ||
+          best_copy.last_epoch > report.record.epoch);
+}
+
+void describe_possible_loss(const ShardReport& report, const crpc::replication::ReplicaStatus& best_copy,
+                            RecoveryProposal& proposal) {
+  std::string& text = proposal.description;
+  text = fmt::format(
+      "The best copy is that of {}, whose log {}. Recovery loses every confirmed update that it lacks.",
+      proposal.source.to_string(),
+      best_copy.last_index == 0 ? "is empty, so all data is lost" : describe_log_end(best_copy));
+  if (best_copy.last_epoch < report.get_epoch()) {
+    text +=
+        fmt::format(" It has no entry of the epochs {} to {}.", best_copy.last_epoch + 1, report.get_epoch());
+  }
+  for (const ReplicaReport& replica : report.replicas) {
+    if (!replica.status || replica.status->role == crpc::replication::ReplicaRole::kFailed ||
+        !replica.status->has_state) {
+      text +=
+          fmt::format(" {} may have a better copy, which would be discarded.", replica.address.to_string());
+    } else if (may_continue_later_recovery(report, *replica.status, best_copy)) {
+      text += fmt::format(
+          " {} may have a better copy, which {} and would be discarded. If the shard has served from that "
+          "one "
+          "since {} last did, stop the latter and repeat this command.",
+          replica.address.to_string(), describe_log_end(*replica.status), proposal.source.to_string());
+    } else {
+      continue;
+    }
+    proposal.possibly_better_copies.push_back(replica.address);
+  }
+}
+
+const ReplicaReport* find_loss_reporter(const ShardReport& report) {
+  const auto reporter = std::ranges::find_if(report.replicas, [](const ReplicaReport& replica) {
+    return replica.status && !replica.status->reported_loss.empty();
+  });
+  return reporter != report.replicas.end() ? &*reporter : nullptr;
+}
+
+}  // namespace
+
+RecoveryProposal propose_recovery(const ShardReport& report) {
+  if (std::string refusal = explain_mixed_replicas(report); !refusal.empty()) return {std::move(refusal)};
+  const ReplicaReport* best_copy = report.find_best_copy();
+  if (best_copy == nullptr || !best_copy->status) return {"no replica with a usable copy answers"};
+  const crpc::replication::ReplicaStatus& status = *best_copy->status;
+  const bool is_serving = best_copy == report.find_primary();
+  const ReplicaReport* reporter = find_loss_reporter(report);
+  if (is_serving && status.store_error.empty() && reporter == nullptr)
+    return {"the shard serves calls, and needs no recovery"};
+
+  RecoveryProposal proposal{.source = best_copy->address,
+                            .plan = {.cluster_id = status.cluster_id,
+                                     .last_epoch = status.last_epoch,
+                                     .last_index = status.last_index,
+                                     .known_epoch = report.get_epoch(),
+                                     .is_lossless = is_serving,
+                                     .accepts_reported_loss = is_serving && reporter != nullptr,
+                                     .stored_addresses = report.record.addresses,
+                                     .addresses = choose_addresses(report)}};
+  if (is_serving) {
+    // The log of a serving primary grows, so no position can confirm it.
+    proposal.confirmation = reporter != nullptr ? "reported" : "none";
+    proposal.description = "The primary serves, so recovery only rewrites the store's record.";
+  } else {
+    proposal.confirmation = fmt::format("{}:{}", status.last_epoch, status.last_index);
+    describe_possible_loss(report, status, proposal);
+  }
+  if (reporter != nullptr && reporter->status) {
+    proposal.description += fmt::format(" It accepts the loss that {} reports: {}.",
+                                        reporter->address.to_string(), reporter->status->reported_loss);
+  }
+  for (std::size_t slot = 0; slot < crpc::replication::kReplicaCount; ++slot) {
+    if (proposal.plan.addresses[slot] == report.record.addresses[slot]) continue;
+    proposal.description +=
+        fmt::format(" The shard has moved, so {} replaces {} in the record.",
+                    proposal.plan.addresses[slot].to_string(), report.record.addresses[slot].to_string());
+  }
+  return proposal;
+}
+
+}  // namespace crpc_tool

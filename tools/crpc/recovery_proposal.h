@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "crpc/replication/recovery.h"
+#include "shard_state.h"
+
+namespace crpc_tool {
+
+/// What `crpc shard recover` would do.
+struct RecoveryProposal {
+  /// Why it does nothing. The other fields are then empty.
+  std::string refusal;
+  /// The replica whose copy continues the shard.
+  crpc::Address source;
+  crpc::replication::RecoveryPlan plan;
+  /// The replicas that may have confirmed updates which `source` lacks.
+  std::vector<crpc::Address> possibly_better_copies;
+  /// States the possible loss, and any change of addresses.
+  std::string description;
+  /// The value of --accept-loss-after that confirms it.
+  std::string confirmation;
+};
+
+RecoveryProposal propose_recovery(const ShardReport& report);
+
+}  // namespace crpc_tool

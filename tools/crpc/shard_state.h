@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "crpc/replication/replica_status.h"
+
+namespace crpc_tool {
+
+struct ReplicaReport {
+  crpc::Address address;
+  std::optional<crpc::replication::ReplicaStatus> status;
+  /// Why there is no status.
+  std::string error;
+  /// The process there serves another shard, shard count or service.
+  bool is_wrong_service = false;
+};
+
+/// Returns the record's addresses, and then those of its members and next members, once each.
+std::vector<crpc::Address> list_record_addresses(const crpc::replication::ShardRecord& record);
+
+/// A shard's record, and what each of its processes says.
+struct ShardReport {
+  crpc::replication::ShardRecord record;
+  /// Those of list_record_addresses, and then those that only other replicas know of.
+  std::vector<ReplicaReport> replicas;
+
+  /// Adds the processes that the record or a status names, without a status. Call it until it adds none.
+  void add_missing_replicas();
+  /// Whether `replica` has the data of another cluster than a record that has committed entries.
+  bool is_foreign(const ReplicaReport& replica) const;
+  /// Returns the newest record that a replica knows, if the store has lost it, and otherwise null.
+  const crpc::replication::ShardRecord* find_lost_record() const;
+  /// Returns the highest epoch that the store or any process knows.
+  crpc::replication::Epoch get_epoch() const;
+  /// Returns the primary that serves in that epoch, or null.
+  const ReplicaReport* find_primary() const;
+  /// Returns the process with the most up-to-date log and a usable state, or null.
+  const ReplicaReport* find_best_copy() const;
+  bool is_healthy() const;
+  /// Returns why the shard refuses calls, or an empty string.
+  std::string get_refusal_reason() const;
+};
+
+}  // namespace crpc_tool
