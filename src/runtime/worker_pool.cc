@@ -11,6 +11,7 @@
 #include "util/exception_text.h"
 #include "util/start_thread.h"
 #include "util/thread_object.h"
+#include "wire/entries.h"
 
 namespace crpc::detail {
 
@@ -88,7 +89,7 @@ class WorkerContext final : public CallContext {
 /// Leaves a quarter of the wait for the answer, as admission control does for a call that reaches a worker.
 Duration compute_max_wait(Duration time_remaining) { return time_remaining - time_remaining / 5; }
 
-void refuse_after_stop(ServerCall& call) { call.refuse("the server is stopping", Status::kServerDraining); }
+void refuse_after_stop(ServerCall& call) { call.refuse(kServerStoppingMessage, Status::kServerDraining); }
 
 void run_handler(const Handler& handler, ServerCall call) {
   WorkerContext context(std::move(call), false);

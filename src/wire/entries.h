@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <string_view>
 
 #include "crpc/detail/copy_bytes.h"
 #include "crpc/status.h"
@@ -20,6 +21,9 @@ inline constexpr std::size_t kEntryLengthMask = (std::size_t{1} << kEntryLengthB
 inline constexpr std::size_t kMaxSmallMessageBytes = 2000;
 inline constexpr std::uint32_t kMaxSessionsPerConnection = 1U << (32 - kEntryLengthBits);
 inline constexpr std::size_t kMaxErrorMessageBytes = 400;
+/// The worker pool refuses its queued calls with this text and Status::kServerDraining. Only the text tells
+/// that from an application's refusal.
+inline constexpr std::string_view kServerStoppingMessage = "the server is stopping";
 inline constexpr std::size_t kMaxEncodedMetadataBytes = 1024;
 
 /// A method whose id is not below this needs a MethodFrame, until the server has given it an alias. The

@@ -394,7 +394,8 @@ void CallExchange::offer_refused_call(std::uint64_t sequence, const AnswerEntry&
   if (call == nullptr || !is_resolvable(*call)) return;
   const Completion refusal = describe_answer(*call, answer);
   if (refusal.execution == Execution::kNotExecuted &&
-      resolver_->handle_refusal(connection_id_, *call, refusal, now))
+      resolver_->handle_refusal(connection_id_, *call, refusal, answer.get_kind() == AnswerKind::kFailure,
+                                now))
     resolver_->take_refused_call(split_call(*call), refusal, now);
 }
 

@@ -32,9 +32,9 @@ class CallResolver {
   virtual std::optional<CallError> explain_queue_timeout() const = 0;
 
   /// A server has not executed `call`. Returns true if the call is to go to take_refused_call, instead of
-  /// completing with `refusal`.
+  /// completing with `refusal`. `is_from_handler` is false for a refusal by the server's core.
   virtual bool handle_refusal(std::uint64_t connection_id, const Call& call, const Completion& refusal,
-                              TimePoint now) = 0;
+                              bool is_from_handler, TimePoint now) = 0;
   /// These two take over a call that holds no slot, with its deadline and its callbacks.
   virtual void take_refused_call(DetachedCall& call, const Completion& refusal, TimePoint now) = 0;
   virtual void take_unresolved_call(std::uint64_t connection_id, DetachedCall& call) = 0;

@@ -16,7 +16,7 @@ static_assert(crpc::detail::is_long_poll(kGetShardMapMethod));
 /// A replica without a higher epoch answers after this long, which brings its reason for refusing calls.
 constexpr std::chrono::milliseconds kWatchDuration{200};
 constexpr Duration kFailedWatchBackoff = std::chrono::milliseconds(20);
-/// The shard's replicas may all have moved if none has answered for this long.
+/// The shard's replicas may all have moved if none has reported a serving primary for this long.
 constexpr Duration kSearchDelay = 2 * kWatchDuration;
 /// Searches are half of the stall apart, within these bounds, because all clients ask the same few seeds.
 constexpr Duration kMinSearchInterval = std::chrono::milliseconds(50);
@@ -34,11 +34,7 @@ ShardLocator::ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<const 
       directory_(std::move(directory)),
       shard_index_(shard_index),
       listener_(std::move(listener)),
-      cluster_id_(directory_->map.cluster_id) {
-  const std::vector<ShardLocation>& shards = directory_->map.shards;
-  const auto shard = std::ranges::find(shards, shard_index, &ShardLocation::shard_index);
-  if (shard != shards.end()) location_ = *shard;
-}
+      location_(get_cluster().find_location(shard_index)) {}
 
 Session ShardLocator::open_session(const Address& address, const ServiceName& service_name) const {
   return Session(loop_.open_session(address, {.service_name = service_name}, false));
@@ -112,7 +108,7 @@ void ShardLocator::ask_replica(const Address& address, std::uint32_t max_wait_ms
                });
 }
 
-// Each search takes the next seeds, and a replica of the next shard.
+// Each search takes the next seeds, and replicas of the next shard.
 void ShardLocator::ask_other_replicas() {
   if (search_count_ > 0) directory_->seeds.start_refresh();
   const std::vector<Address> seeds = directory_->seeds.get_addresses();
@@ -121,8 +117,8 @@ void ShardLocator::ask_other_replicas() {
   std::vector<Address> addresses;
   for (std::size_t offset = 0; offset < std::min(kSeedsPerSearch, seeds.size()); ++offset)
     addresses.push_back(seeds[(search_count_ * kSeedsPerSearch + offset) % seeds.size()]);
-  if (const std::vector<ShardLocation>& shards = directory_->map.shards; !shards.empty())
-    addresses.push_back(shards[(shard_index_ + 1 + search_count_) % shards.size()].primary);
+  std::ranges::copy(get_cluster().select_other_replicas(shard_index_, search_count_),
+                    std::back_inserter(addresses));
   ++search_count_;
   for (const Address& address : addresses) {
     try {
@@ -162,16 +158,24 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
   }
   const std::optional<ShardMap> map = decode_client_message<ShardMap>(result.response());
   if (!map) return report_failure(Status::kUnavailable, "its shard map is malformed");
-  if (map->shard_count != directory_->map.shard_count) {
+  if (map->shard_count != directory_->shard_count) {
+    return listener_.on_refusal(Status::kWrongService,
+                                fmt::format("service {} has {} shards, but the session was opened for {}",
+                                            directory_->service, map->shard_count, directory_->shard_count));
+  }
+  if (!get_cluster().accept_map(*map)) {
+    if (!listener_.is_primary_silent()) return;
     return listener_.on_refusal(
         Status::kWrongService,
-        fmt::format("service {} has {} shards, but the session was opened for {}", directory_->service,
-                    map->shard_count, directory_->map.shard_count));
+        fmt::format("the replica at {} states that {} belongs to cluster {:016x}, which is not the session's",
+                    address.to_string(), directory_->make_service_name(shard_index_),
+                    map->shards.empty() ? map->cluster_id : map->shards.front().cluster_id));
   }
   apply_map(*map);
   report_failure(Status::kUnavailable, "it has no record of that shard");
   if (!is_watch) return;
-  answer_time_ = loop_.get_time();
+  // A replica that the shard has left behind may answer for ever.
+  if (map->refusal_reason.empty()) answer_time_ = loop_.get_time();
   if (address == location_->primary || (!map->refusal_reason.empty() && listener_.is_primary_silent()))
     listener_.on_refusal(Status::kUnavailable, map->refusal_reason);
 }
@@ -179,10 +183,9 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
 void ShardLocator::apply_map(const ShardMap& map) {
   const auto shard = std::ranges::find(map.shards, shard_index_, &ShardLocation::shard_index);
   if (shard == map.shards.end()) return;
-  const bool is_new_cluster = !location_ || map.cluster_id != cluster_id_;
-  if (!is_new_cluster && !shard->is_newer_than(*location_)) return;
-  const bool has_new_primary = is_new_cluster || shard->epoch != location_->epoch;
-  cluster_id_ = map.cluster_id;
+  if (location_ && !shard->is_newer_than(*location_)) return;
+  const bool has_new_primary =
+      !location_ || shard->cluster_id != location_->cluster_id || shard->epoch != location_->epoch;
   location_ = *shard;
   if (has_new_primary) listener_.on_new_primary();
 }

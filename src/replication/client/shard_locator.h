@@ -19,7 +19,7 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
  public:
   /// These run inside a callback of the endpoint.
   struct Listener {
-    /// The shard has a higher epoch, or belongs to a cluster that was created anew.
+    /// The shard has a higher epoch, or another cluster id that ClusterView accepts.
     std::function<void()> on_new_primary;
     /// Why the shard takes no calls. An empty text means that its primary knows no such reason.
     std::function<void(Status, std::string)> on_refusal;
@@ -37,6 +37,11 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   ~ShardLocator() { set_connecting(false); }
 
   const std::optional<ShardLocation>& get_location() const { return location_; }
+  /// For these two, see ClusterView.
+  std::uint64_t get_expected_cluster_id() const {
+    return get_cluster().get_expected_cluster_id(shard_index_);
+  }
+  bool pin_cluster(std::uint64_t cluster_id) { return get_cluster().pin_shard(shard_index_, cluster_id); }
   /// Returns a session to the primary, whose connection carries no call of the application. Requires a
   /// location.
   const Session& get_primary_session() { return get_replica(location_->primary).session; }
@@ -57,6 +62,7 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
     TimePoint request_time;
   };
 
+  ClusterView& get_cluster() const { return *directory_->cluster; }
   Session open_session(const Address& address, const ServiceName& service_name) const;
   Replica& get_replica(const Address& address);
   void ask_other_replicas();
@@ -70,10 +76,9 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   const std::shared_ptr<const ShardDirectory> directory_;
   const std::uint32_t shard_index_;
   const Listener listener_;
-  std::uint64_t cluster_id_ = 0;
   std::optional<ShardLocation> location_;
   std::map<Address, Replica> replicas_;
-  /// When one of `replicas_` last answered.
+  /// When one of `replicas_` last answered that the shard serves.
   TimePoint answer_time_;
   TimePoint search_time_;
   std::size_t search_count_ = 0;

@@ -68,9 +68,12 @@ bool awaits_retry_time(ClientConnection* connection) {
 ServerName ShardResolver::make_shard_name(const std::shared_ptr<const ShardDirectory>& directory,
                                           std::uint32_t shard_index) {
   using crpc::detail::NameState;
-  const auto state = std::make_shared<NameState>(
-      fmt::format("{}@{}", directory->make_service_name(shard_index), directory->seeds.to_string()),
-      directory->seeds.get_addresses(), nullptr);
+  // Sessions share a peer if this text is equal.
+  std::string text =
+      fmt::format("{}@{}", directory->make_service_name(shard_index), directory->seeds.to_string());
+  if (const std::size_t number = directory->cluster->get_number(); number > 0)
+    text += fmt::format("~{}", number);
+  const auto state = std::make_shared<NameState>(std::move(text), directory->seeds.get_addresses(), nullptr);
   state->resolver_factory = [directory, shard_index, name = state.get()](
                                 crpc::detail::EventLoop& loop, const crpc::detail::ClientSession& session) {
     return std::make_shared<ShardResolver>(loop, session, NameState::make_name(name->shared_from_this()),
@@ -179,8 +182,12 @@ std::optional<CallError> ShardResolver::explain_queue_timeout() const {
 }
 
 bool ShardResolver::handle_refusal(std::uint64_t connection_id, const Call& call, const Completion& refusal,
-                                   TimePoint now) {
-  if (refusal.error_code == kNotServingErrorCode || refusal.status == Status::kServerDraining) {
+                                   bool is_from_handler, TimePoint now) {
+  const bool is_server_leaving =
+      refusal.status == Status::kServerDraining &&
+      (!is_from_handler || as_text(refusal.payload) == crpc::detail::kServerStoppingMessage);
+  if (is_server_leaving ||
+      (refusal.status == Status::kUnavailable && refusal.error_code == kNotServingErrorCode)) {
     Connection& connection = connections_.at(connection_id);
     connection.state = std::max(connection.state, ConnectionState::kRefusing);
     connection.core->find_exchange()->set_admission_paused(true);
@@ -386,7 +393,7 @@ void ShardResolver::send_requests(TimePoint now) {
     } else if (connection.state == ConnectionState::kUnopened) {
       open_connection(id, connection, now);
     } else if (retained_calls_.has_unresolved_calls(id)) {
-      resolve_calls(id, connection);
+      connection.withheld_call ? fetch_response(id, connection) : resolve_calls(id, connection);
     } else {
       release_connection(id, connection);
     }
@@ -421,7 +428,8 @@ void ShardResolver::open_connection(std::uint64_t connection_id, Connection& con
   connection.proof.secret = crpc::detail::draw_random<ConnectionSecret>(loop_.get_context().entropy);
   const Buffer request = encode_client_message(
       OpenRequest{connection.proof.secret,
-                  static_cast<std::uint32_t>(loop_.get_context().options.limits.max_message_bytes)});
+                  static_cast<std::uint32_t>(loop_.get_context().options.limits.max_message_bytes),
+                  locator_->get_expected_cluster_id()});
   CallCallback callback = make_callback(
       connection_id, connection,
       [this](Connection& opened, const CallResult& result) { handle_open_result(opened, result); });
@@ -443,7 +451,8 @@ void ShardResolver::open_connection(std::uint64_t connection_id, Connection& con
 
 void ShardResolver::handle_open_result(Connection& connection, const CallResult& result) {
   if (connection.state != ConnectionState::kUnopened) return;
-  if (const auto response = decode_client_message<OpenResponse>(result.response())) {
+  const auto response = decode_client_message<OpenResponse>(result.response());
+  if (response && (!response->cluster_id || locator_->pin_cluster(*response->cluster_id))) {
     connection.state = ConnectionState::kOpen;
     tick_time_ = std::min(tick_time_, loop_.get_time() + kTickInterval);
     connection.proof.handle = response->handle;
@@ -458,17 +467,24 @@ void ShardResolver::handle_open_result(Connection& connection, const CallResult&
     connection.state = ConnectionState::kDeposed;
     connect_time_ = connection.request_time;
   } else if (result.status != Status::kServerRestarted) {
-    set_refusal_reason(result.status == Status::kPermissionDenied ? result.status : Status::kUnavailable,
-                       result.get_error_message());
+    const bool is_misconfigured =
+        result.status == Status::kPermissionDenied || result.status == Status::kWrongService;
+    set_refusal_reason(is_misconfigured ? result.status : Status::kUnavailable, result.get_error_message());
   }
+}
+
+ResolveRequest ShardResolver::make_resolve_request(const Connection& connection,
+                                                   std::vector<UnresolvedCall> calls) const {
+  return {connection.proof, std::move(calls),
+          static_cast<std::uint32_t>(loop_.get_context().options.limits.max_message_bytes),
+          locator_->get_expected_cluster_id()};
 }
 
 void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& connection) {
   const std::size_t max_bytes = loop_.get_context().options.limits.max_message_bytes;
-  ResolveRequest request{
-      connection.proof,
-      retained_calls_.list_unresolved_calls(connection_id, compute_max_resolved_calls(max_bytes)),
-      static_cast<std::uint32_t>(max_bytes)};
+  ResolveRequest request = make_resolve_request(
+      connection,
+      retained_calls_.list_unresolved_calls(connection_id, compute_max_resolved_calls(max_bytes)));
   const Buffer bytes = encode_client_message(request);
   auto apply_outcomes = [this, connection_id, calls = std::move(request.calls)](Connection& ended,
                                                                                 const CallResult& result) {
@@ -476,11 +492,15 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
     const auto response = decode_client_message<ResolveResponse>(result.response());
     if (!response || response->outcomes.size() > calls.size()) {
       ended.request_time = record_failure(now);
-      if (result.get_error_code() == kNotServingErrorCode)
+      if (result.get_error_code() == kNotServingErrorCode || result.status == Status::kWrongService)
         set_refusal_reason(Status::kUnavailable, result.get_error_message());
       return;
     }
     ended.request_time = ended.end_time = now;
+    if (response->has_withheld_response.value_or(false)) {
+      ended.withheld_call = calls.front();
+      return;
+    }
     for (std::size_t index = 0; index < response->outcomes.size(); ++index) {
       const bool is_replicated = !ended.replicated_methods ||
                                  std::ranges::binary_search(*ended.replicated_methods, calls[index].method);
@@ -494,6 +514,22 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
   locator_->get_primary_session().call(kResolveCallsMethod, bytes,
                                        {.timeout = kResolveTimeout, .priority = Priority::kHigh},
                                        make_callback(connection_id, connection, std::move(apply_outcomes)));
+}
+
+// After a failure, the next request is a resolution again: another primary may lack the method.
+void ShardResolver::fetch_response(std::uint64_t connection_id, Connection& connection) {
+  const UnresolvedCall call = *std::exchange(connection.withheld_call, std::nullopt);
+  const auto apply_response = [this, connection_id, call](Connection& ended, const CallResult& result) {
+    const TimePoint now = loop_.get_time();
+    ended.request_time = result.is_ok() ? now : record_failure(now);
+    if (!result.is_ok()) return;
+    ended.end_time = now;
+    retained_calls_.resolve_call(connection_id, call.sequence, {.payload = result.response()}, now);
+  };
+  const Buffer request = encode_client_message(make_resolve_request(connection, {call}));
+  locator_->get_primary_session().call(kFetchResponseMethod, request,
+                                       {.timeout = kResolveTimeout, .priority = Priority::kHigh},
+                                       make_callback(connection_id, connection, apply_response));
 }
 
 void ShardResolver::release_connection(std::uint64_t connection_id, Connection& connection) {

@@ -32,7 +32,7 @@ class ShardResolver final : public crpc::detail::CallResolver,
   bool handle_connect_error(const CallError& error) override;
   std::optional<CallError> explain_queue_timeout() const override;
   bool handle_refusal(std::uint64_t connection_id, const Call& call, const Completion& refusal,
-                      TimePoint now) override;
+                      bool is_from_handler, TimePoint now) override;
   void take_refused_call(DetachedCall& call, const Completion& refusal, TimePoint now) override;
   void take_unresolved_call(std::uint64_t connection_id, DetachedCall& call) override;
   void abandon_calls(const CallSelector& select_call, TimePoint now) override;
@@ -56,6 +56,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
     std::uint64_t epoch = 0;
     /// See OpenResponse.
     TailField<std::vector<MethodId>> replicated_methods{};
+    /// The next request fetches the response of this call, which did not fit its resolution.
+    std::optional<UnresolvedCall> withheld_call{};
     /// Of the next call that opens, resolves or releases it, or TimePoint::max() while one is outstanding.
     TimePoint request_time;
     /// The result of an earlier request does not change `request_time`.
@@ -81,6 +83,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
   void open_connection(std::uint64_t connection_id, Connection& connection, TimePoint now);
   void handle_open_result(Connection& connection, const CallResult& result);
   void resolve_calls(std::uint64_t connection_id, Connection& connection);
+  void fetch_response(std::uint64_t connection_id, Connection& connection);
+  ResolveRequest make_resolve_request(const Connection& connection, std::vector<UnresolvedCall> calls) const;
   void release_connection(std::uint64_t connection_id, Connection& connection);
   /// Returns a callback that passes the result to `handler` if the resolver still has the connection.
   template <class Handler>

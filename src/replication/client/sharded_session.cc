@@ -83,15 +83,19 @@ std::vector<Session> open_shard_sessions(Owner& owner, const ServerName& seeds, 
   SessionOptions session_options = options.session;
   session_options.service_name = service;
   validate_options(session_options);
-  auto directory = std::make_shared<ShardDirectory>(
-      ShardDirectory{std::string(service), seeds, {.shard_count = options.shard_count}});
-  if (options.shard_count == 0) directory->map = fetch_shard_map(owner, seeds, service, options.open_timeout);
-  if (directory->map.shard_count > kMaxSessionShardCount) {
-    throw Error(fmt::format("ShardedSession: shard_count is {}, but must be at most {}",
-                            directory->map.shard_count, kMaxSessionShardCount));
+  std::optional<ShardMap> map;
+  if (options.shard_count == 0) map = fetch_shard_map(owner, seeds, service, options.open_timeout);
+  const std::uint32_t shard_count = map ? map->shard_count : options.shard_count;
+  if (shard_count > kMaxSessionShardCount) {
+    throw Error(fmt::format("ShardedSession: shard_count is {}, but must be at most {}", shard_count,
+                            kMaxSessionShardCount));
   }
+  auto directory = std::make_shared<ShardDirectory>(ShardDirectory{std::string(service), seeds, shard_count});
+  directory->cluster =
+      ClusterView::find_or_create(&owner, fmt::format("{}/{}@{}", service, shard_count, seeds.to_string()),
+                                  seeds.get_addresses(), map ? &*map : nullptr);
   std::vector<Session> sessions;
-  for (std::uint32_t index = 0; index < directory->map.shard_count; ++index) {
+  for (std::uint32_t index = 0; index < shard_count; ++index) {
     session_options.service_name = directory->make_service_name(index);
     sessions.push_back(owner.open_session(ShardResolver::make_shard_name(directory, index), session_options));
   }

@@ -440,6 +440,7 @@ TimePoint Consensus::poll(TimePoint now) { return implementation_->poll(now); }
 ConsensusRole Consensus::get_role() const { return implementation_->get_role(); }
 
 Epoch Consensus::get_epoch() const { return implementation_->process_.get_epoch(); }
+ClusterId Consensus::get_cluster_id() const { return implementation_->process_.shard.cluster_id; }
 
 void Consensus::excuse_silence(Epoch epoch) {
   if (epoch == get_epoch()) implementation_->process_.hear_primary(0);

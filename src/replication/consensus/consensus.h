@@ -69,6 +69,8 @@ class Consensus {
   /// The highest epoch that this process knows. If it changes, the fate of the entries that were appended and
   /// not yet taken is open: take_committed_entry may return them, or others at their indexes.
   Epoch get_epoch() const;
+  /// Of this process's data. In epoch 0 it is that of the last record that was read, or 0.
+  ClusterId get_cluster_id() const;
   /// Where the primary of get_epoch() runs, once it has taken over and was heard.
   std::optional<Address> get_primary() const;
   LogPosition get_last_position() const;

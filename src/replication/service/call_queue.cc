@@ -64,6 +64,20 @@ inline bool CallQueue::admit_call(ServerCall& call, std::uint64_t max_batches) {
   return false;
 }
 
+bool CallQueue::check_cluster(ServerCall& call, std::uint64_t expected_id) const {
+  const std::uint64_t cluster_id = context_.serving.get_history().cluster_id;
+  if (cluster_id == 0) {
+    context_.serving.refuse_call(call);
+  } else if (expected_id != 0 && expected_id != cluster_id) {
+    call.refuse(
+        fmt::format("the shard's address has a replica of cluster {:016x}, but the session belongs to "
+                    "cluster {:016x}",
+                    cluster_id, expected_id),
+        Status::kWrongService);
+  }
+  return static_cast<bool>(call);
+}
+
 inline const CallQueue::Binding& CallQueue::find_binding(std::uint64_t connection_id) {
   if (cached_connection_id_ != connection_id) {
     // This is the first call of a received batch, so finish_batch follows.
@@ -170,16 +184,17 @@ void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& metho
 void CallQueue::submit_open(ServerCall& call) {
   if (find_binding(socket_.get_call_id().connection_id).handle != kNoConnection)
     return refuse_second_open(call);
-  if (const auto request = decode_or_refuse<OpenRequest>(call))
-    submit_record(call, CallKind::kOpen, RecordKind::kOpen, kNoConnection,
-                  compute_secret_digest(request->secret), request->max_response_bytes.value_or(0));
+  const auto request = decode_or_refuse<OpenRequest>(call);
+  if (!request || !check_cluster(call, request->cluster_id.value_or(0))) return;
+  submit_record(call, CallKind::kOpen, RecordKind::kOpen, kNoConnection,
+                compute_secret_digest(request->secret), request->max_response_bytes.value_or(0));
 }
 
-void CallQueue::submit_resolution(ServerCall& call) {
+void CallQueue::submit_resolve_request(ServerCall& call, CallKind kind) {
   const auto request = decode_or_refuse<ResolveRequest>(call);
-  if (!request) return;
+  if (!request || !check_cluster(call, request->cluster_id.value_or(0))) return;
   const ByteBuffer body = encode_resolution_record(*request);
-  submit_record(call, CallKind::kResolve, RecordKind::kResolve, request->connection.handle, body.get_view(),
+  submit_record(call, kind, RecordKind::kResolve, request->connection.handle, body.get_view(),
                 request->max_response_bytes);
 }
 
@@ -309,6 +324,8 @@ void CallQueue::answer_current_call(ServerCall& call) {
     return queued_call.method->answer_call(call, input, current_result_);
   if (queued_call.kind == CallKind::kOpen) return bind_connection(call);
   if (queued_call.kind == CallKind::kRelease) return call.respond(ByteView());
+  if (queued_call.kind == CallKind::kFetch)
+    return send_first_response(call, input, current_result_.payload, context_.methods);
   const std::size_t max_bytes =
       std::min<std::size_t>(context_.max_message_bytes, queued_call.max_response_bytes);
   call.respond(build_resolve_response(input, current_result_.payload, context_.methods, max_bytes,
@@ -320,7 +337,9 @@ void CallQueue::bind_connection(ServerCall& call) {
   cached_connection_id_.reset();
   const Binding binding{handle, current_batch_->period};
   if (!bindings_.try_emplace(current_call_->connection_id, binding).second) return refuse_second_open(call);
-  OpenResponse response{handle, current_batch_->epoch};
+  OpenResponse response{.handle = handle,
+                        .epoch = current_batch_->epoch,
+                        .cluster_id = context_.serving.get_history().cluster_id};
   std::size_t response_bytes = encode_client_message(response).size();
   std::vector<MethodId>& methods = response.replicated_methods.emplace();
   for (const auto& entry : context_.methods) {

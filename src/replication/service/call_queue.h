@@ -35,10 +35,11 @@ class CallQueue final : public crpc::detail::CallHolder {
   }
   BatchRing& get_ring() { return ring_; }
 
-  // The handlers of a replicated method and of three reserved ones.
+  // The handlers of a replicated method and of four reserved ones.
   void submit_operation(ServerCall& call, const ReplicatedMethod& method);
   void submit_open(ServerCall& call);
-  void submit_resolution(ServerCall& call);
+  void submit_resolution(ServerCall& call) { submit_resolve_request(call, CallKind::kResolve); }
+  void submit_fetch(ServerCall& call) { submit_resolve_request(call, CallKind::kFetch); }
   void submit_release(ServerCall& call);
 
   void finish_batch() override;
@@ -46,7 +47,7 @@ class CallQueue final : public crpc::detail::CallHolder {
   void handle_connection_end(std::uint64_t connection_id) override;
 
  private:
-  enum class CallKind : std::uint8_t { kCommand, kQuery, kOpen, kResolve, kRelease };
+  enum class CallKind : std::uint8_t { kCommand, kQuery, kOpen, kResolve, kFetch, kRelease };
   struct QueuedCall {
     crpc::detail::HeldCallId id = 0;
     std::uint64_t connection_id = 0;
@@ -91,10 +92,13 @@ class CallQueue final : public crpc::detail::CallHolder {
 
   /// Refuses `call` and returns false unless the replica serves and fewer than `max_batches` are outstanding.
   bool admit_call(ServerCall& call, std::uint64_t max_batches);
+  /// Refuses `call` and returns false unless `expected_id` is 0, or the cluster in which the replica serves.
+  bool check_cluster(ServerCall& call, std::uint64_t expected_id) const;
   const Binding& find_binding(std::uint64_t connection_id);
   SocketBatch& get_open_batch();
   /// Returns false, with `call` answered, unless Prepare has made a valid proposal.
   bool run_prepare(ServerCall& call, const ReplicatedMethod& method, Proposal& proposal) const;
+  void submit_resolve_request(ServerCall& call, CallKind kind);
   void submit_record(ServerCall& call, CallKind kind, RecordKind record_kind, ConnectionHandle handle,
                      ByteView body, std::uint32_t max_response_bytes = 0);
   void hold_call(ServerCall& call, QueuedCall queued_call) noexcept;

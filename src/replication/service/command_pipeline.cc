@@ -39,6 +39,7 @@ bool CommandPipeline::begin_period() {
   if (is_serving() || !consensus_.is_serving()) return false;
   period_ = ++period_count_;
   epoch_ = consensus_.get_epoch();
+  serving_.set_history({consensus_.get_cluster_id(), epoch_});
   serving_.set_period(period_);
   return true;
 }

@@ -94,6 +94,9 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
   endpoint.register_method(kResolveCallsMethod,
                            [](ServerCall call) { CallQueue::get_queue(call).submit_resolution(call); },
                            {.name = "replication.ResolveCalls"});
+  endpoint.register_method(kFetchResponseMethod,
+                           [](ServerCall call) { CallQueue::get_queue(call).submit_fetch(call); },
+                           {.name = "replication.FetchResponse"});
   endpoint.register_method(kReleaseConnectionMethod,
                            [](ServerCall call) { CallQueue::get_queue(call).submit_release(call); },
                            {.name = "replication.ReleaseConnection"});

@@ -26,8 +26,10 @@ class AnswerRecorder final : public crpc::detail::CallContext {
   Buffer storage;
 };
 
-/// The payload of the result refers to `storage`, or is static.
-ResolvedOutcome read_outcome(FieldReader& findings, const ReplicatedMethod* method, Buffer& storage) {
+/// Consumes one of `requests` and its finding. The payload of the result refers to `storage`, or is static.
+ResolvedOutcome read_outcome(FieldReader& requests, FieldReader& findings, const MethodRegistry& methods,
+                             Buffer& storage) {
+  const auto method = methods.find(requests.read_value<ResolutionRequest>().method);
   const auto report_unknown = [](std::string_view reason) {
     return ResolvedOutcome{Status::kOutcomeUnknown, Execution::kUnknown, 0, as_bytes(reason)};
   };
@@ -37,7 +39,7 @@ ResolvedOutcome read_outcome(FieldReader& findings, const ReplicatedMethod* meth
   const bool is_recorded = finding == Finding::kRecorded;
   const ByteView input = is_recorded ? findings.read_bytes(findings.read_value<std::uint32_t>()) : ByteView();
   const Result result = is_recorded ? read_result(findings) : Result{};
-  if (method == nullptr)
+  if (method == methods.end())
     return report_unknown("the connection has ended, and the method is not a replicated one");
   if (!is_recorded) {
     return {Status::kUnavailable, Execution::kNotExecuted, kNotServingErrorCode,
@@ -46,7 +48,7 @@ ResolvedOutcome read_outcome(FieldReader& findings, const ReplicatedMethod* meth
   AnswerRecorder recorder;
   try {
     ServerCall call(recorder);
-    method->answer_call(call, input, result);
+    method->second->answer_call(call, input, result);
   } catch (...) {  // NOLINT(bugprone-empty-catch): the recorder has the answer, or has seen the call dropped.
   }
   storage = recorder.storage;
@@ -70,22 +72,35 @@ Buffer build_resolve_response(ByteView body, ByteView findings, const MethodRegi
   std::vector<Buffer> payloads;
   std::size_t response_bytes = 0;
   for (FieldReader reader(findings); !reader.is_finished();) {
-    const auto method = methods.find(requests.read_value<ResolutionRequest>().method);
     Buffer& payload = payloads.emplace_back();
-    ResolvedOutcome outcome =
-        read_outcome(reader, method != methods.end() ? method->second.get() : nullptr, payload);
+    ResolvedOutcome outcome = read_outcome(requests, reader, methods, payload);
     response_bytes += outcome.payload.size() + kOutcomeOverheadBytes;
     if (response_bytes > max_message_bytes) {
       if (!response.outcomes.empty()) break;
-      payload = Buffer::copy_from(as_bytes(
-          fmt::format("the response has {} bytes, and with its resolution exceeds max_message_bytes of {}",
-                      outcome.payload.size(), max_message_bytes)));
-      outcome = {Status::kResponseTooLarge, Execution::kExecuted, 0, payload.get_view()};
+      if (outcome.status == Status::kOk) {
+        response.has_withheld_response = outcome.payload.size() <= max_message_bytes;
+        payload = Buffer::copy_from(as_bytes(
+            fmt::format("the response has {} bytes, and with its resolution exceeds max_message_bytes of {}",
+                        outcome.payload.size(), max_message_bytes)));
+        outcome = {Status::kResponseTooLarge, Execution::kExecuted, 0, payload.get_view()};
+      }
+      const std::size_t max_text_bytes =
+          max_message_bytes - std::min(max_message_bytes, kOutcomeOverheadBytes);
+      outcome.payload = outcome.payload.first(std::min(outcome.payload.size(), max_text_bytes));
     }
     response.outcomes.push_back(outcome);
   }
   resolved_count.add_atomically(static_cast<std::int64_t>(response.outcomes.size()));
   return encode_client_message(response);
+}
+
+void send_first_response(ServerCall& call, ByteView body, ByteView findings, const MethodRegistry& methods) {
+  FieldReader requests(body.subspan(sizeof(SecretDigest)));
+  FieldReader reader(findings);
+  Buffer payload;
+  const ResolvedOutcome outcome = read_outcome(requests, reader, methods, payload);
+  if (outcome.status == Status::kOk) return call.respond(payload);
+  call.refuse(fmt::format("the call has no response, but the status {}", to_string(outcome.status)));
 }
 
 }  // namespace crpc::replication::detail

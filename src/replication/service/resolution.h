@@ -13,4 +13,7 @@ ByteBuffer encode_resolution_record(const ResolveRequest& request);
 Buffer build_resolve_response(ByteView body, ByteView findings, const MethodRegistry& methods,
                               std::size_t max_message_bytes, Counter& resolved_count);
 
+/// As build_resolve_response, but answers `call` with the bare response of the first of the calls.
+void send_first_response(ServerCall& call, ByteView body, ByteView findings, const MethodRegistry& methods);
+
 }  // namespace crpc::replication::detail

@@ -17,6 +17,20 @@ class ServingState {
   ServingPeriod get_period() const { return period_.load(std::memory_order_relaxed); }
   void set_period(ServingPeriod period) { period_.store(period, std::memory_order_relaxed); }
 
+  struct History {
+    std::uint64_t cluster_id = 0;
+    std::uint64_t epoch = 0;
+  };
+  /// Of the latest serving period, or zeros before the first. The cluster id never changes afterwards.
+  History get_history() const {
+    const std::scoped_lock lock(mutex_);
+    return history_;
+  }
+  void set_history(const History& history) {
+    const std::scoped_lock lock(mutex_);
+    history_ = history;
+  }
+
   /// How long the log thread needs for the calls that it has not applied, or zero if that is negligible.
   Duration get_backlog() const { return backlog_.load(std::memory_order_relaxed); }
   void set_backlog(Duration backlog) {
@@ -88,6 +102,7 @@ class ServingState {
   std::atomic<TimePoint> work_end_time_{};
   alignas(64) std::atomic<std::uint64_t> active_connection_count_{0};
   mutable std::mutex mutex_;
+  History history_;
   std::string shard_problem_;
   std::string refusal_reason_ = "the replica is starting";
 };

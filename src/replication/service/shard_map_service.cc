@@ -14,7 +14,8 @@ ShardLocation make_location(const ShardRecord& record) {
       .epoch = record.epoch,
       .revision = record.revision,
       .primary = record.primary.id != 0 ? record.primary.address : record.addresses.front(),
-      .replicas = {record.addresses.begin(), record.addresses.end()}};
+      .replicas = {record.addresses.begin(), record.addresses.end()},
+      .cluster_id = record.cluster_id};
   // A member that is being moved still counts.
   for (const Member& member : record.members) {
     if (member.id != 0 && std::ranges::count(location.replicas, member.address) == 0)
@@ -38,6 +39,12 @@ ShardMapService::ShardMapService(std::string service, std::vector<ShardRecord> r
       endpoint_(endpoint),
       mailbox_(std::move(mailbox)) {}
 
+// After the loss of the store, a recovery replaces the id of the record on which this replica has started.
+ClusterId ShardMapService::get_cluster_id() const {
+  const ClusterId cluster_id = consensus_.get_cluster_id();
+  return cluster_id != 0 ? cluster_id : initial_record_.cluster_id;
+}
+
 ShardLocation ShardMapService::get_own_location() const {
   const ShardRecord* record = consensus_.get_record();
   ShardLocation location = make_location(record != nullptr ? *record : initial_record_);
@@ -45,6 +52,7 @@ ShardLocation ShardMapService::get_own_location() const {
       primary && consensus_.get_epoch() > location.epoch) {
     location.epoch = consensus_.get_epoch();
     location.primary = *primary;
+    location.cluster_id = get_cluster_id();
   }
   return location;
 }
@@ -95,12 +103,14 @@ void ShardMapService::stop_waiting() {
 void ShardMapService::answer_request(ServerCall& call, std::uint32_t shard_index) {
   const std::uint32_t own_index = initial_record_.shard_index;
   ShardMap map;
-  map.cluster_id = initial_record_.cluster_id;
+  map.cluster_id = get_cluster_id();
   map.shard_count = initial_record_.shard_count;
   for (const ShardRecord& record : records_) {
     if (shard_index == kAllShards || shard_index == record.shard_index)
       map.shards.push_back(record.shard_index == own_index ? get_own_location() : make_location(record));
   }
+  map.identity = ShardMapIdentity{.epoch = consensus_.get_epoch()};
+  for (const ShardLocation& shard : map.shards) map.identity->cluster_ids.push_back(shard.cluster_id);
   if (shard_index == own_index) map.refusal_reason = serving_.get_shard_problem();
   call.respond(encode_client_message(map));
   if (shard_index != own_index && initial_record_.shard_count > 1) refresh_records();
@@ -111,13 +121,17 @@ void ShardMapService::refresh_records() {
   next_refresh_time_ = endpoint_.get_time() + kRecordRefreshInterval;
   store_.list_records(service_, [this, mailbox = mailbox_](StoreReply reply) {
     mailbox->post_task([this, records = std::move(reply.records)] {
-      // A store that has lost records must not make a shard unreachable.
+      // A store that has lost records must not make a shard unreachable. Only one that has this shard's own
+      // record can tell that another shard was created anew.
+      const auto own_record =
+          std::ranges::find(records, initial_record_.shard_index, &ShardRecord::shard_index);
+      const bool is_own_store = own_record != records.end() && own_record->cluster_id == get_cluster_id();
       for (const ShardRecord& record : records) {
-        if (record.cluster_id != initial_record_.cluster_id) continue;
+        if (record.cluster_id != get_cluster_id() && !is_own_store) continue;
         const auto known = std::ranges::find(records_, record.shard_index, &ShardRecord::shard_index);
         if (known == records_.end()) {
           records_.push_back(record);
-        } else if (std::tie(record.epoch, record.revision) > std::tie(known->epoch, known->revision)) {
+        } else if (make_location(record).is_newer_than(make_location(*known))) {
           *known = record;
         }
       }

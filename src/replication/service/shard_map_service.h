@@ -27,6 +27,7 @@ class ShardMapService {
   std::uint64_t count_cut_off_clients() const;
 
  private:
+  ClusterId get_cluster_id() const;
   ShardLocation get_own_location() const;
   void answer_request(ServerCall& call, std::uint32_t shard_index);
   /// Starts to read the records of the other shards, unless they are recent.

@@ -13,24 +13,29 @@ static auto tie_fields(FieldOrder, ShardMapRequest& value) {
 static auto tie_fields(FieldOrder, ShardLocation& value) {
   return std::tie(value.shard_index, value.epoch, value.revision, value.primary, value.replicas);
 }
+static auto tie_fields(FieldOrder, ShardMapIdentity& value) {
+  return std::tie(value.epoch, value.cluster_ids);
+}
 static auto tie_fields(FieldOrder, ShardMap& value) {
-  return std::tie(value.cluster_id, value.shard_count, value.shards, value.refusal_reason);
+  return std::tie(value.cluster_id, value.shard_count, value.shards, value.refusal_reason, value.identity);
 }
 static auto tie_fields(FieldOrder, OpenRequest& value) {
-  return std::tie(value.secret, value.max_response_bytes);
+  return std::tie(value.secret, value.max_response_bytes, value.cluster_id);
 }
 static auto tie_fields(FieldOrder, OpenResponse& value) {
-  return std::tie(value.handle, value.epoch, value.replicated_methods);
+  return std::tie(value.handle, value.epoch, value.replicated_methods, value.cluster_id);
 }
 static auto tie_fields(FieldOrder, ConnectionProof& value) { return std::tie(value.handle, value.secret); }
 static auto tie_fields(FieldOrder, UnresolvedCall& value) { return std::tie(value.sequence, value.method); }
 static auto tie_fields(FieldOrder, ResolveRequest& value) {
-  return std::tie(value.connection, value.calls, value.max_response_bytes);
+  return std::tie(value.connection, value.calls, value.max_response_bytes, value.cluster_id);
 }
 static auto tie_fields(FieldOrder, ResolvedOutcome& value) {
   return std::tie(value.status, value.execution, value.error_code, value.payload);
 }
-static auto tie_fields(FieldOrder, ResolveResponse& value) { return std::tie(value.outcomes); }
+static auto tie_fields(FieldOrder, ResolveResponse& value) {
+  return std::tie(value.outcomes, value.has_withheld_response);
+}
 
 namespace {
 
@@ -48,6 +53,7 @@ bool is_valid_message(const ResolveResponse& response) {
   });
 }
 bool is_valid_message(const ShardMap& map) {
+  if (map.identity && map.identity->cluster_ids.size() != map.shards.size()) return false;
   return map.shard_count > 0 && std::ranges::all_of(map.shards, [&](const ShardLocation& shard) {
            return shard.shard_index < map.shard_count && shard.primary.port != 0;
          });
@@ -70,6 +76,11 @@ std::optional<Message> decode_client_message(ByteView bytes) {
   Message message;
   reader.read_field(message);
   if (reader.is_truncated() || !is_valid_message(message)) return std::nullopt;
+  if constexpr (std::is_same_v<Message, ShardMap>) {
+    for (std::size_t index = 0; index < message.shards.size(); ++index)
+      message.shards[index].cluster_id =
+          message.identity ? message.identity->cluster_ids[index] : message.cluster_id;
+  }
   return message;
 }
 

@@ -28,6 +28,9 @@ inline constexpr MethodId kOpenConnectionMethod = 0xFF11;
 inline constexpr MethodId kResolveCallsMethod = 0xFF12;
 /// ConnectionProof to an empty response: the client has every outcome that it needs.
 inline constexpr MethodId kReleaseConnectionMethod = 0xFF13;
+/// A ResolveRequest to the response of its first call, which is too large for a ResolveResponse. It is
+/// refused if that call has another outcome.
+inline constexpr MethodId kFetchResponseMethod = 0xFF14;
 
 /// The error code of a refusal with Status::kUnavailable by a replica that is not the serving primary, or
 /// whose epoch is not that of the connection. The message is the reason, which callers see. The client
@@ -51,7 +54,9 @@ struct ShardMapRequest {
 };
 
 struct ShardLocation {
+  /// The epochs of two cluster ids have no order, but a shard that has started outranks one that has not.
   bool is_newer_than(const ShardLocation& other) const {
+    if (cluster_id != other.cluster_id) return epoch > 0 || other.epoch == 0;
     return std::tie(epoch, revision) > std::tie(other.epoch, other.revision);
   }
 
@@ -62,15 +67,26 @@ struct ShardLocation {
   /// The primary of `epoch`, which may not serve yet. In epoch 0, the first replica.
   Address primary;
   std::vector<Address> replicas;
+  /// It travels in ShardMapIdentity. Without that, the decoder takes ShardMap::cluster_id.
+  std::uint64_t cluster_id = 0;
+};
+
+struct ShardMapIdentity {
+  /// The replica's own. In epoch 0 it has no data, and its cluster id can change.
+  std::uint64_t epoch = 0;
+  /// Of ShardMap::shards. They differ if a shard was created anew, and others were recovered.
+  std::vector<std::uint64_t> cluster_ids{};
 };
 
 struct ShardMap {
+  /// Of the replica that answers.
   std::uint64_t cluster_id = 0;
   std::uint32_t shard_count = 0;
   /// The requested shards, as far as they exist and the replica knows them.
   std::vector<ShardLocation> shards;
   /// Why the requested shard refuses calls, if the replica belongs to it and knows a reason.
   std::string refusal_reason;
+  TailField<ShardMapIdentity> identity{};
 };
 
 /// Random bytes of the client. They prove that a resolution is its own.
@@ -80,6 +96,8 @@ struct OpenRequest {
   ConnectionSecret secret{};
   /// The client's max_message_bytes.
   TailField<std::uint32_t> max_response_bytes{};
+  /// Unless it is 0, the primary of another cluster refuses the request with Status::kWrongService.
+  TailField<std::uint64_t> cluster_id{};
 };
 
 struct OpenResponse {
@@ -88,6 +106,7 @@ struct OpenResponse {
   /// The methods whose calls on this connection have no effect without a completion record, in ascending
   /// order, as many as fit OpenRequest::max_response_bytes. Another primary may run another release.
   TailField<std::vector<MethodId>> replicated_methods{};
+  TailField<std::uint64_t> cluster_id{};
 };
 
 struct ConnectionProof {
@@ -106,6 +125,8 @@ struct ResolveRequest {
   std::vector<UnresolvedCall> calls;
   /// The client's max_message_bytes.
   std::uint32_t max_response_bytes = UINT32_MAX;
+  /// As in OpenRequest.
+  TailField<std::uint64_t> cluster_id{};
 };
 
 /// Returns how many calls a ResolveRequest of at most `max_message_bytes` has room for, and at least 1.
@@ -125,6 +146,8 @@ struct ResolvedOutcome {
 struct ResolveResponse {
   /// For a prefix of the request's calls that is not empty. The client asks again for the others.
   std::vector<ResolvedOutcome> outcomes;
+  /// The only outcome is Status::kResponseTooLarge, in place of a response that kFetchResponseMethod returns.
+  TailField<bool> has_withheld_response{};
 };
 
 /// `Message` is one of the requests and responses above.

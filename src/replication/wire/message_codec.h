@@ -104,8 +104,7 @@ class MessageReader {
   }
   template <class Value>
   void read_field(TailField<Value>& value) {
-    value.reset();
-    if (!input_.empty()) read_field(value.emplace());
+    value = input_.empty() ? TailField<Value>() : TailField<Value>(read_value<Value>());
   }
   template <class Record>
   requires std::is_class_v<Record>

@@ -186,9 +186,9 @@ TEST_F(ShardedTest, ClientThatAloneCannotReachThePrimaryRecoversWithThePath) {
 
 class MovedReplicasTest : public ShardedTest {
  protected:
-  void move_replica(std::size_t index) {
-    Node& old_node = get_machines().get_machine(0, index).get_node();
-    get_machines().replace_machine(0, index);
+  void move_replica(std::size_t index, std::uint32_t shard_index = 0) {
+    Node& old_node = get_machines().get_machine(shard_index, index).get_node();
+    get_machines().replace_machine(shard_index, index);
     wait_until_healthy();
     old_node.crash();
   }
@@ -212,6 +212,45 @@ TEST_F(MovedReplicasTest, IdleClientFindsMovedSeedShardThroughAnother) {
   const Session session = connect_shard();
   for (std::size_t index = 0; index < kReplicaCount; ++index) move_replica(index);
   expect_success(submit_command(session));
+}
+
+TEST_F(MovedReplicasTest, IdleClientFindsMovedShardThroughTheBackupsThatItsSeedListed) {
+  start_cluster({.shard_count = 2});
+  const ShardedSession session(client_.get_endpoint(), get_primary().get_address(), kBankService);
+  for (std::size_t index = 0; index < kReplicaCount; ++index) move_replica(index, 1);
+  get_primary().crash();
+  expect_success(submit_command(session.get_shard(1), {.timeout = 5s}));
+}
+
+TEST_F(MovedReplicasTest, IdleClientFindsMovedShardThroughTheNewReplicasOfABusyOne) {
+  start_cluster({.shard_count = 2});
+  const ShardedSession session = open_session();
+  for (std::size_t index = 0; index < kReplicaCount; ++index) {
+    move_replica(index, 0);
+    move_replica(index, 1);
+    simulation_.run_for(6s);
+    expect_success(submit_command(session.get_shard(0), {.timeout = 5s}));
+    simulation_.run_for(100ms);
+  }
+  expect_success(submit_command(session.get_shard(1), {.timeout = 5s}));
+}
+
+TEST_F(MovedReplicasTest, FormerReplicaThatStillAnswersDoesNotPreventTheSearch) {
+  start_cluster({.shard_count = 2});
+  const ShardedSession session = open_session();
+  testing::Machine& former_machine = get_machines().get_machine(1, 2);
+  former_machine.set_store_reachable(false);
+  const auto isolate_from = [&](testing::Machine& machine) {
+    simulation_.partition_nodes(former_machine.get_node(), machine.get_node());
+  };
+  for (const std::size_t index : {0, 1}) isolate_from(get_machines().get_machine(1, index));
+  for (const std::size_t index : {2, 1, 0}) {
+    Node& old_node = get_machines().get_machine(1, index).get_node();
+    isolate_from(get_machines().replace_machine(1, index));
+    wait_until_healthy();
+    if (index != 2) old_node.crash();
+  }
+  expect_success(submit_command(session.get_shard(1), {.timeout = 5s}));
 }
 
 TEST_F(ShardedTest, SessionsShareOneConnectionAndSendNothingWhileIdle) {

@@ -145,6 +145,26 @@ TEST_F(ShardedResolutionTest, ResolutionsFitTheClientsMaxMessageBytes) {
                  "max_message_bytes of 500");
 }
 
+TEST_F(ShardedResolutionTest, ResponsesUpToMaxMessageBytesSurviveATakeover) {
+  constexpr std::size_t kMaxBytes = 5000;
+  constexpr std::size_t kMaxFillerBytes = kMaxBytes - sizeof(BankResult);
+  Node& client = simulation_.add_client({.limits = {.max_message_bytes = kMaxBytes}});
+  const Session session =
+      ShardedSession(client.get_endpoint(), get_machines().get_seeds(), kBankService).get_shard(0);
+  expect_success(submit_command(session, {}, 0, kMaxFillerBytes));
+  const std::vector<Node*> replicas = list_replicas();
+  for (const Node* backup : {replicas[1], replicas[2]}) simulation_.partition_one_way(*backup, *replicas[0]);
+  const std::size_t first_index = calls_.size();
+  for (const std::size_t margin_bytes : {0, 4000, 1, 63, 64, 0})
+    submit_command(session, {}, 0, kMaxFillerBytes - margin_bytes);
+  const TrackedCall& excessive_call = submit_command(session, {}, 0, kMaxFillerBytes + 1);
+  simulation_.run_for(10ms);
+  replicas[0]->crash();
+  for (std::size_t index = first_index; index + 1 < calls_.size(); ++index) expect_success(calls_[index]);
+  expect_failure(excessive_call.result, Status::kResponseTooLarge, Execution::kExecuted);
+  EXPECT_GE(get_machines().find_primary()->find_replica()->get_statistics().calls_resolved, 5U);
+}
+
 TEST_F(ShardedResolutionTest, CallThatTimesOutBeforeTheTakeoverIsResolvedAfterIt) {
   const TrackedCall& committed_call = submit_unanswered_command({.timeout = 5ms});
   const TrackedCall& lost_call = submit_lost_command({.timeout = 5ms});
@@ -228,7 +248,7 @@ TEST_F(ShardedResolutionTest, RetryingSessionAroundShardGivesTheSameResult) {
   expect_success(lost_call);
 }
 
-TEST_F(ShardedResolutionTest, ClusterThatWasCreatedAnewIsFollowedAndKnowsNoEarlierCall) {
+TEST_F(ShardedResolutionTest, ClusterThatWasCreatedAnewNeitherResolvesNorRunsACall) {
   cluster_->start_handover(0);
   simulation_.run_for(100ms);
   expect_success(submit_command(session_));
@@ -243,8 +263,9 @@ TEST_F(ShardedResolutionTest, ClusterThatWasCreatedAnewIsFollowedAndKnowsNoEarli
   get_machines().set_records({record});
   simulation_.heal_partitions();
   for (Node* replica : replicas) replica->start();
-  expect_failure(call.result, Status::kOutcomeUnknown, Execution::kUnknown);
-  EXPECT_EQ(wait_for_result(submit_command(session_).result).status, Status::kOk);
+  expect_failure(call.result, Status::kTimeout, Execution::kUnknown, "cluster");
+  EXPECT_FALSE(call.resolution);
+  expect_failure(submit_command(session_).result, Status::kWrongService, Execution::kNotExecuted, "cluster");
 }
 
 TEST_F(ShardedTest, OutcomeIsUnknownOnceTheShardHasExpiredTheConnection) {

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "replication/wire/client_methods.h"
+
+namespace crpc::replication::detail {
+
+/// Which cluster some sharded sessions belong to, and where its shards were last seen. Sessions share their
+/// connections only if they share this object. Thread-safe.
+///
+/// The first answer determines the cluster. A shard that was created anew beside recovered ones has another
+/// cluster id, which counts once a replica of the cluster has stated it. The first connection to a shard pins
+/// that shard's id for good. Nothing is pinned to an id of epoch 0, which a recovery may discard, or to that
+/// of a replica of release 0.2.0, which may state a discarded one.
+class ClusterView {
+ public:
+  /// Returns the view for a new session of `owner`, an Endpoint or a Client. `name` stands for its service,
+  /// shard count and seeds. `fetched_map` is null if the session has not asked the seeds.
+  static std::shared_ptr<ClusterView> find_or_create(const void* owner, const std::string& name,
+                                                     std::vector<Address> seed_addresses,
+                                                     const ShardMap* fetched_map);
+
+  ClusterView(std::size_t number, std::vector<Address> seed_addresses)
+      : number_(number), seed_addresses_(std::move(seed_addresses)) {}
+
+  /// Differs from that of every other view with the same owner and name. The first has 0.
+  std::size_t get_number() const { return number_; }
+  std::optional<ShardLocation> find_location(std::uint32_t shard_index) const;
+  /// Returns the primary of another shard than `shard_index`. Consecutive values of `search_index` rotate
+  /// through those shards, and from the second round on add one of the backups.
+  std::vector<Address> select_other_replicas(std::uint32_t shard_index, std::size_t search_index) const;
+  /// Returns the cluster id that the primary of a shard must have, or 0 if that is not known.
+  std::uint64_t get_expected_cluster_id(std::uint32_t shard_index) const;
+
+  /// Records the locations of `map`, or returns false if it is of another cluster.
+  bool accept_map(const ShardMap& map);
+  /// A primary of `cluster_id` has opened a connection. Returns false if that is another cluster.
+  bool pin_shard(std::uint32_t shard_index, std::uint64_t cluster_id);
+
+ private:
+  // These need the mutex.
+  bool is_trusted(std::uint64_t cluster_id) const {
+    return trusted_ids_.empty() || trusted_ids_.contains(cluster_id);
+  }
+  bool can_share(const std::vector<Address>& seed_addresses, const ShardMap* fetched_map) const;
+  void record_map(const ShardMap& map);
+
+  const std::size_t number_;
+  /// At the creation.
+  const std::vector<Address> seed_addresses_;
+  std::set<std::uint64_t> trusted_ids_;
+  /// These two are by shard index.
+  std::map<std::uint32_t, std::uint64_t> pinned_ids_;
+  std::map<std::uint32_t, ShardLocation> locations_;
+  /// The cluster may have been replaced at the same addresses, which a new session must be able to follow.
+  bool has_met_other_cluster_ = false;
+};
+
+}  // namespace crpc::replication::detail
