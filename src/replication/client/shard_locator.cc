@@ -97,7 +97,8 @@ void ShardLocator::ask_replica(const Address& address, std::uint32_t max_wait_ms
   if (now < replica.request_time) return;
   replica.request_time = TimePoint::max();
   send_request(replica.session,
-               {directory_->service, shard_index_, location_->epoch, max_wait_ms, is_primary_silent},
+               {directory_->service, shard_index_, location_->epoch, max_wait_ms, is_primary_silent,
+                get_expected_cluster_id()},
                [address, now, known_epoch = location_->epoch](ShardLocator& self, const CallResult& result) {
                  self.handle_response(address, result, true);
                  const auto entry = self.replicas_.find(address);

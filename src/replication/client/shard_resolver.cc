@@ -493,7 +493,7 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
     if (!response || response->outcomes.size() > calls.size()) {
       ended.request_time = record_failure(now);
       if (result.get_error_code() == kNotServingErrorCode || result.status == Status::kWrongService)
-        set_refusal_reason(Status::kUnavailable, result.get_error_message());
+        set_refusal_reason(result.status, result.get_error_message());
       return;
     }
     ended.request_time = ended.end_time = now;

@@ -92,7 +92,7 @@ class CallQueue final : public crpc::detail::CallHolder {
 
   /// Refuses `call` and returns false unless the replica serves and fewer than `max_batches` are outstanding.
   bool admit_call(ServerCall& call, std::uint64_t max_batches);
-  /// Refuses `call` and returns false unless `expected_id` is 0, or the cluster in which the replica serves.
+  /// Refuses `call` and returns false unless `expected_id` is 0, or the cluster id of the replica's data.
   bool check_cluster(ServerCall& call, std::uint64_t expected_id) const;
   const Binding& find_binding(std::uint64_t connection_id);
   SocketBatch& get_open_batch();

@@ -21,7 +21,7 @@ class ServingState {
     std::uint64_t cluster_id = 0;
     std::uint64_t epoch = 0;
   };
-  /// Of the latest serving period, or zeros before the first. The cluster id never changes afterwards.
+  /// Zeros in epoch 0. The cluster id never changes afterwards, and the epoch is at least that of the period.
   History get_history() const {
     const std::scoped_lock lock(mutex_);
     return history_;

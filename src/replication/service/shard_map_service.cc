@@ -63,8 +63,10 @@ void ShardMapService::handle_request(ServerCall call) {
   if (request->service != service_)
     return call.refuse(fmt::format("this replica belongs to the service '{}'", service_),
                        Status::kWrongService);
-  if (request->shard_index != initial_record_.shard_index || request->max_wait_ms == 0 || !may_wait_ ||
-      get_own_location().epoch > request->known_epoch)
+  const ClusterId expected_id = request->cluster_id.value_or(0);
+  const bool is_other_cluster = expected_id != 0 && expected_id != get_cluster_id();
+  if (is_other_cluster || request->shard_index != initial_record_.shard_index || request->max_wait_ms == 0 ||
+      !may_wait_ || get_own_location().epoch > request->known_epoch)
     return answer_request(call, request->shard_index);
   const std::uint64_t id = ++request_count_;
   waiting_requests_.emplace(

@@ -80,6 +80,7 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
                        .cluster_id = source.cluster_id,
                        .record = source.record,
                        .recent_peers = source.recent_peers};
+  if (source.epoch > 0) serving_.set_history({consensus_.get_cluster_id(), source.epoch});
   serving_.set_reasons(status.reason, describe_refusal(status));
   publish_gauges(status, source);
   if (state != nullptr) {

@@ -8,7 +8,7 @@ namespace crpc::replication::detail {
 
 static auto tie_fields(FieldOrder, ShardMapRequest& value) {
   return std::tie(value.service, value.shard_index, value.known_epoch, value.max_wait_ms,
-                  value.is_primary_silent);
+                  value.is_primary_silent, value.cluster_id);
 }
 static auto tie_fields(FieldOrder, ShardLocation& value) {
   return std::tie(value.shard_index, value.epoch, value.revision, value.primary, value.replicas);

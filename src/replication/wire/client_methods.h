@@ -51,6 +51,8 @@ struct ShardMapRequest {
   std::uint32_t max_wait_ms = 0;
   /// The client has calls for the primary of `known_epoch`, which acknowledges no datagram.
   bool is_primary_silent = false;
+  /// Unless it is 0, a replica of another cluster answers at once, and does not count the client as cut off.
+  TailField<std::uint64_t> cluster_id{};
 };
 
 struct ShardLocation {

@@ -266,6 +266,7 @@ TEST_F(ShardedResolutionTest, ClusterThatWasCreatedAnewNeitherResolvesNorRunsACa
   expect_failure(call.result, Status::kTimeout, Execution::kUnknown, "cluster");
   EXPECT_FALSE(call.resolution);
   expect_failure(submit_command(session_).result, Status::kWrongService, Execution::kNotExecuted, "cluster");
+  EXPECT_EQ(get_machines().get_records()[0].epoch, 1U);
 }
 
 TEST_F(ShardedTest, OutcomeIsUnknownOnceTheShardHasExpiredTheConnection) {
