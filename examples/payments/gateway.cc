@@ -20,8 +20,8 @@ crpc::Task<std::optional<std::int64_t>> fetch_total(ShardClient shard, crpc::Cal
 
 }  // namespace
 
-Gateway::Gateway(crpc::Server& server, crpc::replication::ShardedSession shards)
-    : shards_(std::move(shards)) {
+Gateway::Gateway(crpc::Server& server, crpc::replication::ShardedSession shards, DebitObserver on_debit)
+    : shards_(std::move(shards)), on_debit_(std::move(on_debit)) {
   GatewayService::register_methods(server, *this, {.transfer_funds = {.allowed_identities = {"frontend"}}});
   for (std::uint32_t index = 0; index < shards_.get_shard_count(); ++index)
     crpc::spawn_task(recover_transfers(shards_.get_shard(index)));
@@ -29,6 +29,10 @@ Gateway::Gateway(crpc::Server& server, crpc::replication::ShardedSession shards)
 
 crpc::Task<> Gateway::transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const {
   const crpc::CallOptions options = make_nested_options(call.get_call());
+  if (transfer.amount() <= 0) {
+    const auto decline = co_await get_shard(transfer.source_account()).decline_transfer(transfer, options);
+    co_return call.forward_error(decline);
+  }
   const auto debit = co_await get_shard(transfer.source_account()).debit_account(transfer, options);
   if (!debit.is_ok()) co_return call.forward_error(debit);
   // The debit has taken effect, so from here on this call must not be refused or declined.
@@ -38,6 +42,7 @@ crpc::Task<> Gateway::transfer_funds(const TransferRequest& transfer, crpc::Type
 }
 
 crpc::Task<bool> Gateway::credit_and_settle(TransferRequest transfer, crpc::CallOptions options) const {
+  on_debit_(transfer);
   const auto credit = co_await get_shard(transfer.destination_account()).credit_account(transfer, options);
   if (!credit.is_ok()) co_return false;
   // After a failure the transfer stays pending, and recover_transfers repeats both steps.

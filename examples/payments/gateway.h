@@ -3,6 +3,8 @@
 #include <crpc/crpc.h>
 #include <crpc/replication/sharded_session.h>
 
+#include <functional>
+
 #include "payments.crpc.h"
 
 namespace payments {
@@ -14,7 +16,11 @@ inline constexpr std::string_view kGatewayServiceName = "payments/gateway";
 /// threads run its coroutines.
 class Gateway {
  public:
-  Gateway(crpc::Server& server, crpc::replication::ShardedSession shards);
+  using DebitObserver = std::function<void(const TransferRequest&)>;
+
+  /// `on_debit` runs before each attempt to credit a transfer. A debit stays pending until such an attempt
+  /// succeeds, so some gateway reports each one, whichever processes crash.
+  Gateway(crpc::Server& server, crpc::replication::ShardedSession shards, DebitObserver on_debit);
 
   crpc::Task<> transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const;
   crpc::Task<> get_total(const Query& query, crpc::TypedCall<Total> call) const;
@@ -29,6 +35,7 @@ class Gateway {
   crpc::Task<> recover_transfers(crpc::Session session) const;
 
   crpc::replication::ShardedSession shards_;
+  DebitObserver on_debit_;
 };
 
 }  // namespace payments

@@ -40,6 +40,13 @@ void audit_call(crpc::ServerCall& call) {
   });
 }
 
+/// Prints the audit record that shows a transfer to be committed. It can be repeated.
+void audit_debit(const TransferRequest& transfer) {
+  std::osyncstream(std::cout) << "debited " << transfer.transfer_id() << ' ' << transfer.source_account()
+                              << ' ' << transfer.destination_account() << ' ' << transfer.amount()
+                              << std::endl;
+}
+
 crpc::ServerOptions make_server_options(const Arguments& arguments, std::string_view service_name) {
   return {.listen = arguments.address,
           .credentials = crpc::Credentials::load_file(arguments.key_path),
@@ -88,7 +95,8 @@ void run_gateway(const Arguments& arguments) {
   std::optional<Gateway> gateway;  // First, so that it is destroyed after the threads that run it have ended.
   crpc::Client client(make_client_options(arguments, arguments.shard_key_path));
   crpc::Server server(make_server_options(arguments, kGatewayServiceName));
-  gateway.emplace(server, crpc::replication::ShardedSession(client, arguments.seeds, arguments.service));
+  gateway.emplace(server, crpc::replication::ShardedSession(client, arguments.seeds, arguments.service),
+                  audit_debit);
   server.start();
   drain_after_signal(server, signals);
 }

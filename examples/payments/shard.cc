@@ -10,6 +10,7 @@ Shard::Shard(const crpc::replication::ReplicaOptions& options) : replica(state, 
   ShardService::register_methods(replica, state,
                                  {.import_page = {.allowed_identities = {"operator"}},
                                   .debit_account = {.allowed_identities = {"gateway"}},
+                                  .decline_transfer = {.allowed_identities = {"gateway"}},
                                   .credit_account = {.allowed_identities = {"gateway"}},
                                   .settle_transfer = {.allowed_identities = {"gateway"}},
                                   .list_pending_transfers = {.allowed_identities = {"gateway"}}});
@@ -45,16 +46,29 @@ void ShardState::import_page(const StatePage& page, Operation& command) {
 }
 
 void ShardState::debit_account(const TransferRequest& request, Operation& command) {
-  const Transfer transfer = Transfer::from_request(request);
-  if (transfer.amount <= 0) return command.decline("amount must be positive", INVALID_AMOUNT);
+  // Stored logs have debits that follow such a decline under the same key, so it must not reserve that key.
+  if (request.amount() <= 0) return command.decline("amount must be positive", INVALID_AMOUNT);
+  decide_transfer(Transfer::from_request(request), command);
+}
+
+void ShardState::decline_transfer(const TransferRequest& request, Operation& command) {
+  if (request.amount() > 0) return command.decline("amount is positive; expected a call of DebitAccount");
+  decide_transfer(Transfer::from_request(request), command);
+}
+
+void ShardState::decide_transfer(const Transfer& transfer, Operation& command) {
   if (!transfer.has_key_in(debits_) && !transfer.has_key_in(declines_)) {
     // A decline is recorded too. Otherwise a delayed attempt could succeed after the decline was reported.
-    const bool has_funds = balances_[transfer.source_account] - transfer.amount >= -kOverdraftLimit;
-    apply_step(has_funds ? Step::DEBIT : Step::DECLINE, transfer);
+    const bool is_accepted =
+        transfer.amount > 0 && balances_[transfer.source_account] - transfer.amount >= -kOverdraftLimit;
+    apply_step(is_accepted ? Step::DEBIT : Step::DECLINE, transfer);
   }
   if (debits_.contains(transfer)) return;
-  if (declines_.contains(transfer)) return command.decline("insufficient funds", INSUFFICIENT_FUNDS);
-  command.decline("source_account has used transfer_id for a different transfer", TRANSFER_ID_REUSED);
+  if (!declines_.contains(transfer))
+    return command.decline("source_account has used transfer_id for a different transfer",
+                           TRANSFER_ID_REUSED);
+  if (transfer.amount <= 0) return command.decline("amount must be positive", INVALID_AMOUNT);
+  command.decline("insufficient funds", INSUFFICIENT_FUNDS);
 }
 
 Receipt ShardState::credit_account(const TransferRequest& request) {

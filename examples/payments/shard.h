@@ -23,6 +23,7 @@ class ShardState final : public crpc::replication::StateMachine {
   // The methods of the service Shard. The const ones are queries.
   void import_page(const StatePage& page, crpc::replication::Operation& command);
   void debit_account(const TransferRequest& request, crpc::replication::Operation& command);
+  void decline_transfer(const TransferRequest& request, crpc::replication::Operation& command);
   Receipt credit_account(const TransferRequest& request);
   Receipt settle_transfer(const TransferRequest& request);
   TransferList list_pending_transfers(const PendingQuery& query) const;
@@ -31,6 +32,8 @@ class ShardState final : public crpc::replication::StateMachine {
  private:
   /// Declines `operation` and returns false until the shard has its initial state.
   bool check_initialized(crpc::replication::Operation& operation) const;
+  /// Records the debit or decline of `transfer` unless its key is used, and declines `command` accordingly.
+  void decide_transfer(const Transfer& transfer, crpc::replication::Operation& command);
   /// Has no effect if the state has this step already.
   void apply_step(Step::Kind kind, const Transfer& transfer);
 

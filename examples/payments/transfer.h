@@ -30,7 +30,7 @@ struct Transfer {
 
   /// Returns whether the ordered set `transfers` has any with this one's idempotency key.
   bool has_key_in(const auto& transfers) const {
-    const auto first = transfers.lower_bound({source_account, transfer_id});
+    const auto first = transfers.lower_bound({source_account, transfer_id, 0, INT32_MIN});
     return first != transfers.end() && first->source_account == source_account &&
            first->transfer_id == transfer_id;
   }

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "payments/frontend.h"
 #include "payments/gateway.h"
@@ -44,10 +45,13 @@ class Deployment {
 
   Node& add_gateway(const crpc::ServerName& seeds, std::uint32_t shard_count) {
     return simulation.add_service(
-        [seeds, shard_count](crpc::Server& server, crpc::Client& client) {
+        [this, seeds, shard_count](crpc::Server& server, crpc::Client& client) {
           return std::make_shared<Gateway>(
               server,
-              crpc::replication::ShardedSession(client, seeds, "payments", {.shard_count = shard_count}));
+              crpc::replication::ShardedSession(client, seeds, "payments", {.shard_count = shard_count}),
+              [this](const TransferRequest& transfer) {
+                audited_transfer_ids.insert(transfer.transfer_id());
+              });
         },
         {.credentials = frontend_key_, .log = discard_log, .service_name = kGatewayServiceName},
         {.credentials = gateway_key_, .log = discard_log});
@@ -101,6 +105,13 @@ class Deployment {
     return {operator_node->get_endpoint(), cluster.get_seeds(), "payments", {.shard_count = shard_count_}};
   }
 
+  /// Calls shard 0 as a gateway would.
+  ShardClient open_shard_client() {
+    Node& node = simulation.add_client({.credentials = gateway_key_, .log = discard_log});
+    return ShardClient(
+        crpc::replication::ShardedSession(node.get_endpoint(), cluster.get_seeds(), "payments").get_shard(0));
+  }
+
   Balances read_balances() {
     const crpc::replication::ShardedSession shards = open_operator_session();
     Balances balances;
@@ -139,6 +150,7 @@ class Deployment {
   std::uint32_t shard_count_;
 
  public:
+  std::set<std::uint64_t> audited_transfer_ids;
   std::mt19937_64 random;
   crpc::testing::Simulation simulation;
   crpc::replication::testing::SimulatedCluster cluster;

@@ -151,6 +151,35 @@ TEST(PaymentsTest, DeclineStaysFinalAfterFundsArrive) {
   EXPECT_EQ(deployment.read_balances(), (Balances{900, 0, -900}));
 }
 
+TEST(PaymentsTest, InvalidAmountSharesItsKeyWithNoOtherTransfer) {
+  Deployment deployment(1);
+  EXPECT_EQ(deployment.run_transfer(make_transfer(1, 2, 0, -250)).error_code, INVALID_AMOUNT);
+  crash_shard(deployment, 0);
+  EXPECT_EQ(deployment.run_transfer(make_transfer(1, 2, 0, 250)).error_code, TRANSFER_ID_REUSED);
+  EXPECT_EQ(deployment.run_transfer(make_transfer(1, 2, 0, -250)).error_code, INVALID_AMOUNT);
+  ASSERT_TRUE(deployment.run_transfer(make_transfer(2, 2, 0, 100)).is_ok());
+  EXPECT_EQ(deployment.run_transfer(make_transfer(2, 2, 0, 0)).error_code, TRANSFER_ID_REUSED);
+  EXPECT_EQ(deployment.read_balances(), (Balances{100, 0, -100}));
+}
+
+TEST(PaymentsTest, GatewayAuditsADebitWhoseAnswerNoGatewayHasSeen) {
+  Deployment deployment(1);
+  ASSERT_TRUE(deployment.open_shard_client().debit_account_blocking(make_transfer(7, 0, 1, 250)).is_ok());
+  deployment.simulation.run_for(3s);
+  EXPECT_THAT(deployment.audited_transfer_ids, ::testing::ElementsAre(7));
+  EXPECT_EQ(deployment.read_balances(), (Balances{-250, 250, 0}));
+}
+
+TEST(PaymentsTest, DebitAfterAnInvalidAmountOfAnEarlierGatewaySurvivesTheReplay) {
+  Deployment deployment(1);
+  const ShardClient shard = deployment.open_shard_client();
+  ASSERT_EQ(shard.debit_account_blocking(make_transfer(1, 0, 1, -250)).error_code, INVALID_AMOUNT);
+  ASSERT_TRUE(shard.debit_account_blocking(make_transfer(1, 0, 1, 250)).is_ok());
+  crash_shard(deployment, 0);
+  deployment.simulation.run_for(5s);
+  EXPECT_EQ(deployment.read_balances(), (Balances{-250, 250, 0}));
+}
+
 TEST(PaymentsTest, OtherGatewayCompletesATransferWhoseOutcomeTheFrontendReportsAsUnknown) {
   Deployment deployment(1);
   const TransferRequest transfer = make_transfer(1, 0, 1, 250);

@@ -206,9 +206,10 @@ class PaymentsTest(Deployment):
         """Requires each successful transfer in the logs of both shards, and its result in a gateway's."""
         gateway_records = set(self.read_audit_log(GATEWAYS).splitlines())
         shard_records = [set(self.read_audit_log(addresses).splitlines()) for addresses in SHARDS]
-        for transfer_id, (source, destination, _) in self.transfers.items():
+        for transfer_id, (source, destination, amount) in self.transfers.items():
             if self.results[transfer_id] == "ok":
                 self.assertIn(f"{format_traceparent(transfer_id)} frontend ok", gateway_records)
+                self.assertIn(f"debited {transfer_id} {source} {destination} {amount}", gateway_records)
                 for records in (shard_records[source % 2], shard_records[destination % 2]):
                     self.assertIn(f"{format_traceparent(transfer_id)} gateway received", records)
 
