@@ -27,7 +27,12 @@ spec:
             - name: NODE_IP
               valueFrom: {fieldRef: {fieldPath: status.hostIP}}
           readinessProbe: {httpGet: {path: /readyz, port: 7400}, periodSeconds: 2}
-          livenessProbe: {httpGet: {path: /healthz, port: 7400}, failureThreshold: 6}
+          # A replica opens its port once it has reached the store and checked its log.
+          startupProbe: {httpGet: {path: /healthz, port: 7400}, periodSeconds: 2, failureThreshold: 900}
+          livenessProbe:
+            httpGet: {path: /healthz, port: 7400}
+            failureThreshold: 6
+            terminationGracePeriodSeconds: 60 # A stuck replica may never finish its handover.
           volumeMounts:
             - {name: keys, mountPath: /keys, readOnly: true}
             - {name: data, mountPath: /data}

@@ -1,7 +1,10 @@
 #include "serve/serve_command.h"
 
+#include <condition_variable>
 #include <csignal>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "common/clock.h"
 #include "common/console.h"
@@ -15,6 +18,8 @@ using namespace std::chrono_literals;
 
 constexpr crpc::Duration kExitCheckInterval = 5ms;
 constexpr crpc::Duration kExitLogInterval = 5s;
+/// Beyond the drain, for a replica that its shard can spare.
+constexpr crpc::Duration kReplicaStopTimeout = 10s;
 
 void reload_key_file(const ServeCommand& command, LedgerServer& server) try {
   if (command.endpoint.is_insecure)
@@ -51,14 +56,32 @@ bool wait_until_spared(const ServeCommand& command, LedgerServer& server) {
   return true;
 }
 
+/// Ends the process after `timeout`, unless the result is destroyed first. Stopping waits for every thread,
+/// and one may be stuck in a handler or on a disk.
+std::jthread start_exit_timer(crpc::Duration timeout) {
+  return std::jthread([timeout](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    if (std::condition_variable_any().wait_for(lock, stop, timeout, [&] { return stop.stop_requested(); }))
+      return;
+    log_message("exiting without the final statistics: a thread of the replica is stuck");
+    flush_lines();
+    std::_Exit(1);
+  });
+}
+
 /// Stops `server`, prints the final statistics and returns the exit code.
 int shut_down_server(const ServeCommand& command, LedgerServer& server, int signal_number) {
   const bool must_drain =
       signal_number == SIGQUIT ? server.get_replica() == nullptr : wait_until_spared(command, server);
+  std::jthread exit_timer;
+  if (server.get_replica() != nullptr)
+    exit_timer = start_exit_timer(std::min<crpc::Duration>(command.drain_timeout, 24h) + kReplicaStopTimeout);
   const bool is_drained = must_drain && server.drain_calls(command.drain_timeout);
   // A stopped replica reports the role "failed".
   const nlohmann::json running_statistics = server.collect_statistics();
   server.stop_server();
+  exit_timer = {};
   nlohmann::json statistics = server.collect_statistics();
   for (const char* name : {"role", "ready", "reason"}) {
     if (running_statistics.contains(name)) statistics[name] = running_statistics[name];

@@ -181,7 +181,7 @@ class PosixFileSystem final : public FileSystem {
  private:
   /// The result is not open if the file does not exist and `flags` does not create it.
   FileDescriptor open_descriptor(const std::string& name, int flags) const {
-    FileDescriptor descriptor(openat(directory_.get(), name.c_str(), flags | O_CLOEXEC, 0666));
+    FileDescriptor descriptor(openat(directory_.get(), name.c_str(), flags | O_CLOEXEC, 0600));
     const int error_number = errno;
     if (!descriptor.is_open() && (error_number != ENOENT || (flags & O_CREAT) != 0)) {
       throw_file_error("open", get_path(name), error_number);

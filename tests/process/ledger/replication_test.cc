@@ -12,12 +12,12 @@ constexpr Request kCredit{.amount = 5, .operation = Operation::kCredit};
 /// One shard of three `serve` processes, on a lossy network.
 class Replication : public LedgerFixture {
  protected:
-  void start_shard(bool has_disks = false) {
+  void start_shard(bool has_disks = false, const Arguments& extra_arguments = {}) {
     crpc::replication::ShardAddresses addresses;
     for (crpc::Address& address : addresses) address = crpc::Address::resolve(make_listen_address());
     crpc::replication::create_cluster(*crpc::replication::open_store(store), "ledger", {addresses});
     for (const crpc::Address& address : addresses) {
-      Arguments arguments = make_replica_arguments();
+      Arguments arguments = join_arguments(make_replica_arguments(), extra_arguments);
       if (has_disks) arguments.push_back("--data-directory=" + (directory / address.to_string()).string());
       replicas.emplace_back(arguments, address.to_string());
       seeds += (seeds.empty() ? "" : ",") + address.to_string();
@@ -191,6 +191,16 @@ TEST_F(Replication, SigtermToAllReplicasStopsOneAtATime) {
     stopped->start_process();
   }
   EXPECT_EQ(read_balance(), kInitialBalance + kCredit.amount);
+}
+
+TEST_F(Replication, ReplicaExitsAlthoughAThreadIsStuck) {
+  start_shard(/*has_disks=*/false, {"--handler-us=60000000", "--drain-timeout-ms=100"});
+  ASSERT_TRUE(wait_until(
+      [&] { return call_shard(kCredit, std::chrono::seconds(1)).execution == crpc::Execution::kUnknown; }));
+  for (ServerProcess& replica : replicas) replica.get_process().send_signal(SIGQUIT);
+  std::vector<int> exit_codes;
+  for (ServerProcess& replica : replicas) exit_codes.push_back(replica.get_process().wait_for_exit());
+  EXPECT_THAT(exit_codes, testing::Contains(1));
 }
 
 TEST_F(Replication, ReplicaWithAnotherAccountCountExits) {

@@ -411,6 +411,25 @@ TEST(DataDirectory, OpensFormatVersion1) {
   EXPECT_EQ(model, sample);
 }
 
+TEST(DataDirectory, FilesInAnExistingDirectoryArePrivate) {
+  const test::TemporaryDirectory directory;
+  const std::string path = directory.get_path("data");
+  std::filesystem::create_directory(path);
+  const mode_t previous_mask = umask(0);
+  ModelledLog log = open_real_log(path);
+  log.save_epoch(2);
+  log.get_storage().flush();
+  while (!log.is_durable()) std::this_thread::yield();
+  umask(previous_mask);
+  ASSERT_TRUE(std::filesystem::exists(path + "/log-000000000001"));
+  for (const auto& file : std::filesystem::directory_iterator(path)) {
+    std::error_code error;  // The storage may have removed the file.
+    const std::filesystem::perms permissions = file.status(error).permissions();
+    if (error) continue;
+    EXPECT_EQ(static_cast<int>(permissions), 0600) << file.path();
+  }
+}
+
 TEST(DataDirectory, RealDirectoryIsCreatedLockedAndRecovered) {
   const test::TemporaryDirectory directory;
   const std::string path = directory.get_path("new/data/");
