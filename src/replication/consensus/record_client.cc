@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::size_t kMaxTrackedRequests = 64;
 constexpr Duration kMaxPollInterval = std::chrono::seconds(1);
+/// A swap that is still needed fails again sooner.
+constexpr Duration kSwapErrorLifetime = std::chrono::seconds(5);
 
 /// A store that has just lost its leader needs quick retries, and one that stays down must not be flooded.
 Duration get_retry_interval(const ConsensusOptions& options, int attempt_count) {
@@ -32,6 +34,14 @@ std::vector<Address> RecordClient::list_outdated_addresses() const {
   return addresses;
 }
 
+std::string RecordClient::describe_problem() const {
+  if (!get_error().empty()) return get_error();
+  if (!write_error_.empty()) return "the store rejects writes: " + write_error_;
+  if (!swap_error_.empty() && process_.now - swap_error_time_ < kSwapErrorLifetime)
+    return "a write to the store has failed: " + swap_error_;
+  return {};
+}
+
 void RecordClient::request_swap(const ShardRecord& expected, const ShardRecord& replacement) {
   if (!swap_ || swap_->requested != replacement) {
     swap_ = {replacement, replacement, {}, 0};
@@ -49,10 +59,16 @@ void RecordClient::request_swap(const ShardRecord& expected, const ShardRecord& 
   }
   swap_->send_time = process_.now;
   ++swap_->send_count;
-  process_.host.swap_record(register_request(), expected, swap_->replacement);
+  if (swap_ids_.size() == kMaxTrackedRequests) swap_ids_.pop_front();
+  process_.host.swap_record(swap_ids_.emplace_back(register_request()), expected, swap_->replacement);
 }
 
 bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {
+  if (std::ranges::binary_search(swap_ids_, id)) {
+    swap_error_ = reply.error;
+    swap_error_time_ = process_.now;
+    if (reply.error.empty()) swap_ids_.clear();
+  }
   if (!reply.error.empty()) {
     ++process_.counters.store_errors;
     if (!requests_.empty() && id >= requests_.front().id) request_error_ = reply.error;
@@ -66,6 +82,7 @@ bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {
     if (record != nullptr) restored_store_id_.reset();
     outdated_reason_ = explain_outdated_store(requests_.front().known_version);
     request_error_.clear();
+    write_error_ = reply.write_error;
     requests_.pop_front();
   }
   if (record == nullptr || !is_own_shard(*record)) return false;
@@ -73,6 +90,8 @@ bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {
   const bool is_same_cluster = record_ && record_->cluster_id == record->cluster_id;
   if (is_same_cluster && get_version(*record) <= get_version(*record_)) return false;
   record_ = *record;
+  swap_ids_.clear();
+  swap_error_.clear();
   return true;
 }
 

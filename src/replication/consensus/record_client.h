@@ -33,6 +33,9 @@ class RecordClient {
   std::vector<Address> list_outdated_addresses() const;
   /// Why the store cannot be used, or an empty string.
   const std::string& get_error() const { return is_store_outdated() ? outdated_reason_ : request_error_; }
+  /// get_error, or else why the store rejects writes. Only for reports: it must not prevent the next swap,
+  /// whose success clears it.
+  std::string describe_problem() const;
 
   /// Call it for as long as the swap should land; it limits the rate of repetitions. No reply proves a
   /// failure: the outcome is known once get_record() is newer than `expected`. A member also raises the
@@ -71,6 +74,12 @@ class RecordClient {
   std::optional<StoreId> restored_store_id_;
   std::string request_error_;
   std::string outdated_reason_;
+  /// StoreReply::write_error of the latest reply.
+  std::string write_error_;
+  /// The latest swaps since one has succeeded or the record has changed, and the last failure among them.
+  std::deque<StoreRequestId> swap_ids_;
+  std::string swap_error_;
+  RunTime swap_error_time_{};
   /// The latest requests, none of which is older than an answered one.
   std::deque<Request> requests_;
   StoreRequestId last_request_id_ = 0;

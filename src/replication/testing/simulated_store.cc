@@ -21,6 +21,8 @@ struct SimulatedStore::State {
   WriteObserver write_observer;
   /// Each service's records, by shard index.
   std::map<std::string, std::vector<ShardRecord>, std::less<>> services;
+  bool is_read_only = false;
+  std::string write_error{};
 
   Duration draw_delay() { return generator.draw_duration(faults.min_delay, faults.max_delay); }
 
@@ -34,7 +36,8 @@ struct SimulatedStore::State {
     if (!request.shard_index) return records;
     auto position = std::ranges::lower_bound(records, *request.shard_index, {}, &ShardRecord::shard_index);
     const bool exists = position != records.end() && position->shard_index == *request.shard_index;
-    if (request.replacement && (exists ? request.expected == *position : !request.expected)) {
+    if (request.replacement && !is_read_only &&
+        (exists ? request.expected == *position : !request.expected)) {
       if (exists) {
         *position = *request.replacement;
       } else {
@@ -76,12 +79,14 @@ class SimulatedStore::Connection final : public RequestStore,
 
   static void deliver_request(const std::shared_ptr<Exchange>& exchange) {
     State& state = *exchange->state;
-    if (state.is_lost(exchange->client_index, state.faults.request_loss_probability)) {
+    if (state.is_lost(exchange->client_index, state.faults.request_loss_probability) ||
+        (state.is_read_only && exchange->request.replacement)) {
       schedule_timeout(exchange);
       return;
     }
     exchange->reply.records = state.execute_request(exchange->request);
     exchange->reply.store_id = state.store_id;
+    exchange->reply.write_error = state.write_error;
     state.scheduler(state.draw_delay(), [exchange] {
       if (exchange->state->is_lost(exchange->client_index, exchange->state->faults.reply_loss_probability)) {
         schedule_timeout(exchange);
@@ -121,6 +126,11 @@ void SimulatedStore::set_reachable(std::size_t client_index, bool is_reachable) 
   } else {
     state_->unreachable_clients.insert(client_index);
   }
+}
+
+void SimulatedStore::set_read_only(bool is_read_only, std::string write_error) {
+  state_->is_read_only = is_read_only;
+  state_->write_error = std::move(write_error);
 }
 
 void SimulatedStore::set_write_observer(WriteObserver observer) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -41,6 +42,8 @@ class SimulatedStore {
   /// An outage for all clients, or for one. Requests and replies that arrive meanwhile are lost.
   void set_available(bool is_available);
   void set_reachable(std::size_t client_index, bool is_reachable);
+  /// Reads succeed and writes time out. With a `write_error`, the replies to reads say so.
+  void set_read_only(bool is_read_only, std::string write_error = {});
   void set_write_observer(WriteObserver observer);
 
   /// These act at once and without faults. set_records is a restore from a backup, which changes the StoreId.
