@@ -14,3 +14,6 @@ Printing from the state machine would give that too, on every replica and again 
 the traceparent in the request, and would block the log on the output. That was not built.
 
 **Test.** `check_audit_logs` in `payments_test.py`.
+
+**Second fix.** If the gateway crashed as well, no log showed that the transfer was committed, because the gateway that completed it printed nothing. A gateway now prints `debited` before each attempt to credit.
+A debit stays pending until such an attempt has succeeded, so every committed transfer is in some gateway's log. The test is `PaymentsTest.GatewayAuditsADebitWhoseAnswerNoGatewayHasSeen`.

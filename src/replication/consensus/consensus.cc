@@ -123,6 +123,9 @@ class Consensus::Implementation {
     if (process_.leave_state == LeaveState::kStaying || get_role() != ConsensusRole::kBackup) return false;
     if (process_.get_epoch() == 0) return !election_.may_become_first_member();
     if (process_.leave_state == LeaveState::kPermitted) return true;
+    // As on the directory of another cluster, which neither the record nor the primary can reach.
+    if (records_.get_record() == nullptr && records_.is_store_outdated())
+      return !log_receiver_.was_ever_matched();
     const ShardRecord* record = records_.get_current_record();
     if (record == nullptr || is_member()) return false;
     // A process that a primary has counted may be a member of a record that it has not heard of.
@@ -147,7 +150,7 @@ class Consensus::Implementation {
     status.primary = process_.primary_address;
     status.is_member = is_member();
     status.is_ready = is_ready();
-    status.store_error = records_.get_error();
+    status.store_error = records_.describe_problem();
     status.last_position = process_.log.get_last_position();
     status.commit_index = process_.log.get_commit_index();
     status.applied_index = process_.log.get_applied_index();

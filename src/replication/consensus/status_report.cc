@@ -142,8 +142,8 @@ std::string explain_refusal(const ProcessState& process, const RecordClient& rec
         describe_missing_members(*record, responders), fmt::join(addresses, " and "), record->commit_index,
         record->commit_epoch);
   }
-  if (!records.get_error().empty())
-    return "the primary is silent, and a takeover needs the store: " + records.get_error();
+  if (const std::string problem = records.describe_problem(); !problem.empty())
+    return "the primary is silent, and a takeover needs the store: " + problem;
   return "the primary is silent, and a takeover is in progress";
 }
 

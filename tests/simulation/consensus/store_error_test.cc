@@ -1,0 +1,52 @@
+// A store that answers, but cannot be used.
+
+#include "simulation/consensus/shard_fixture.h"
+
+namespace crpc::replication::detail::simulation {
+namespace {
+
+class StoreErrorTest : public ShardFixture {};
+
+TEST_F(StoreErrorTest, FailedWritesAreReportedAlthoughReadsSucceed) {
+  options.has_disks = true;
+  start_shard();
+  shard->get_store().set_read_only(true);
+  run_load(seconds(2));
+  for (int sample = 0; sample < 20; ++sample) {
+    run_load(milliseconds(130));
+    EXPECT_THAT(get_status(wait_for_primary()).store_error, ::testing::Not(::testing::IsEmpty()));
+  }
+  shard->get_store().set_read_only(false);
+  run_load(seconds(2));
+  EXPECT_EQ(get_status(wait_for_primary()).store_error, "");
+}
+
+TEST_F(StoreErrorTest, AlarmIsReportedWithoutAWriteAndBlocksNoLaterTakeover) {
+  start_shard();
+  shard->get_store().set_read_only(true, "NOSPACE");
+  run_for(seconds(2));
+  for (const std::size_t node_index : {kA, kB, kC})
+    EXPECT_THAT(get_status(node_index).store_error, HasSubstr("NOSPACE"));
+  shard->kill_process(kA);
+  run_for(seconds(1));
+  shard->get_store().set_read_only(false);
+  const std::size_t primary = wait_for_primary();
+  run_for(seconds(2));
+  EXPECT_EQ(get_status(primary).store_error, "");
+}
+
+TEST_F(StoreErrorTest, ProcessOnTheDirectoryOfAnotherClusterCanLeave) {
+  options.has_disks = true;
+  start_shard();
+  cut_power(kC);
+  for (const std::size_t node_index : {kA, kB}) shard->kill_process(node_index);
+  shard->get_store().create_cluster(kService, {shard->get_stored_record().value().addresses});
+  shard->start_process(kC);
+  run_for(seconds(1));
+  ASSERT_THAT(get_status(kC).store_error, HasSubstr("this replica has the data of"));
+  get_consensus(kC).request_leave();
+  wait_until([&] { return get_consensus(kC).can_leave(); });
+}
+
+}  // namespace
+}  // namespace crpc::replication::detail::simulation
