@@ -73,6 +73,7 @@ class CoreContext {
   template <class Function>
   [[gnu::always_inline]] void run_callback(Function&& function) const {
     fork_detector.exit_if_inherited();
+    ++callback_count;
     try {
       const ForkGuard fork_guard;
       function();
@@ -87,6 +88,8 @@ class CoreContext {
   const EndpointOptions& options;
   /// Checked before application code runs, for a fork outside a ForkGuard, as in the destructor of a capture.
   const ForkDetector fork_detector;
+  /// Counts the invocations of run_callback.
+  mutable std::uint64_t callback_count = 0;
   Statistics& statistics;
   std::shared_ptr<const Clock> clock;
   EntropySource entropy;

@@ -209,6 +209,16 @@ ClientSession& AddressBalancer::select_session(bool is_retry, TimePoint now) {
   return session;
 }
 
+bool AddressBalancer::has_alternative(const ClientSession& session, TimePoint now) const {
+  if (is_ordered() && &session == &owner_) return false;
+  return std::ranges::any_of(members_, [&](const Member& member) {
+    // The rank of an ordered owner ignores silence.
+    const ClientConnection* const connection = member.session->peer->connection;
+    return get_rank(member, now) <= Rank::kFailing && connection != nullptr &&
+           connection->is_server_answering();
+  });
+}
+
 void AddressBalancer::move_queued_calls(const Member& source, TimePoint now) {
   if (is_ordered_owner(source) || owner_.is_closed) return;
   const Rank source_rank = get_rank(source, now);

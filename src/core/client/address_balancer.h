@@ -30,9 +30,9 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
 
   /// Returns the session for a new call.
   ClientSession& select_session(bool is_retry, TimePoint now);
-  bool has_answering_member(TimePoint now) {
-    return choose_member(Purpose::kMove, now).rank <= Rank::kFailing;
-  }
+  /// True if a member whose server answers can take the calls of `session`, whose server is down. False for
+  /// an ordered owner, whose RouteSelector finds the next server.
+  bool has_alternative(const ClientSession& session, TimePoint now) const;
   /// Moves queued calls to better addresses, and connects to every address. Returns true while a member
   /// has calls that may move, and thus needs another check after kCheckInterval.
   bool check_members(TimePoint now);

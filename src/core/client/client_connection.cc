@@ -350,6 +350,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (!link_)
     return is_parallel() ? run_parallel_handshake(receive_horizon, now) : run_handshake(receive_horizon, now);
   if (is_parallel() && take_parallel_retirement(*this, now)) start_retirement();
+  const std::uint64_t callback_count = context_.callback_count;
   link_->run_timers(receive_horizon, now);
   if (link_->exchange.is_stalled()) {
     abort_connection(
@@ -363,7 +364,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   }
   if (std::exchange(has_hung_call_, false)) give_up_hung_calls(now);
   if (now >= peer_.close_time || link_->is_exhausted()) start_retirement();
-  if (state_ > State::kRetiring) return;
+  if (state_ > State::kRetiring || context_.callback_count != callback_count) return;
 
   admit_queued_calls(now);
   if (state_ == State::kRetiring && get_call_count() == 0) {
@@ -487,8 +488,7 @@ void ClientConnection::end_repeatable_calls(TimePoint now) {
   const auto select_call = [&](const Call& call) -> std::optional<CallError> {
     const ClientSession& session = *call.session;
     if (session.is_pinned || !call.is_repeatable() ||
-        (route_.is_current() &&
-         !(session.is_balanced && session.balancer && session.balancer->has_answering_member(now))))
+        (route_.is_current() && !(session.balancer && session.balancer->has_alternative(session, now))))
       return std::nullopt;
     return CallError{Status::kSessionReset,
                      {"the server of an idempotent call is down, and another answers"}};

@@ -132,7 +132,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// Completes the calls whose deadline has passed. Returns false if there can be none. Call it before
   /// poll_transmit.
   bool expire_calls(TimePoint now);
-  /// Runs the timers that are due and sends at most one batch of small frames.
+  /// Runs the timers that are due and sends at most one batch of small frames. If a timer runs a callback,
+  /// which may change the keys or cancel calls, the batch waits for the next poll.
   void poll_transmit(TimePoint receive_horizon, TimePoint now);
   /// Returns when poll_transmit next has work.
   TimePoint get_next_timeout(TimePoint now) const;

@@ -409,10 +409,11 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
   for (ClientConnection* connection : due_connections) {
     if (connection != due_connections.front()) now = context_.clock->get_time();
     if (connection->expire_calls(now)) finish_callbacks_and_check_names();
+    const std::uint64_t callback_count = context_.callback_count;
     if (!is_transmit_postponed) connection->poll_transmit(receive_horizon, now);
     const bool is_closed = connection->get_state() == ClientConnection::State::kClosed;
     update_connection(*connection, now);
-    if (is_closed) finish_callbacks_and_check_names();
+    if (is_closed || context_.callback_count != callback_count) finish_callbacks_and_check_names();
   }
 
   // A deadline must not wait for its connection's turn.

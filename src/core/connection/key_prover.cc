@@ -16,7 +16,9 @@ void KeyProver::handle_key_change(TimePoint idle_offer_time) {
 
 void KeyProver::prepare_offer() {
   if (std::exchange(state_, State::kOffered) == State::kChanged) {
-    channel_.key_offer_parity ^= ClientHeader::kKeyOfferParityFlag;
+    // A second inversion would restore the parity of a server that has received neither offer.
+    if (std::exchange(is_parity_confirmed_, false))
+      channel_.key_offer_parity ^= ClientHeader::kKeyOfferParityFlag;
     first_packet_number_ = channel_.next_packet_number;
   }
   last_packet_number_ = channel_.next_packet_number;
@@ -47,6 +49,7 @@ bool KeyProver::handle_reply(const AckHeader& ack, ByteView frames) {
   }
   state_ = State::kAnswered;
   needs_answer_ = false;
+  is_parity_confirmed_ = true;
   offer_time_ = TimePoint::max();
   if (!key_ring_.verify_key_proof(proof->key_id, channel_.keys, Role::kClient, proof->tag)) return false;
   channel_.key_id = proof->key_id;

@@ -44,6 +44,8 @@ class KeyProver {
   State state_ = State::kAnswered;
   /// The calls still wait after the offer has left.
   bool needs_answer_ = false;
+  /// The server has answered an offer with the current Channel::key_offer_parity, or none was sent.
+  bool is_parity_confirmed_ = true;
   TimePoint offer_time_ = TimePoint::max();
   /// Of the first and the latest transmission of the offer.
   std::uint64_t first_packet_number_ = 0;

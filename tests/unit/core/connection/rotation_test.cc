@@ -331,5 +331,52 @@ TEST_F(RotationTest, RunningEndpointCannotLoseItsKeys) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(IdentityChangeTest, RetransmissionAfterTwoLostOffersHasTheNewIdentity) {
+  start_client(admin_key);
+  connect_session();
+  const auto ignore_result = [](const CallResult&) {};
+  const CallId other_id = session.call(kCustom, ByteView{}, {}, ignore_result);
+  // An offer is larger than this empty request, and a CANCEL is not.
+  const std::size_t empty_request_bytes = wait_for_datagram().bytes.size();
+  const std::string request(500, 'x');
+  drop_filter = [&](const RecordedDatagram& datagram) {
+    return datagram.source == client->get_address() && datagram.bytes.size() > empty_request_bytes &&
+           datagram.bytes.size() < request.size();
+  };
+  client->set_credentials(Credentials({reader_key, admin_key}));
+  const TrackedCall& call = submit_call(kCustom, request);
+  wait_until([&] { return datagrams.back().bytes.size() > request.size(); });
+  client->set_credentials(reader_key);
+  simulation.run_for(1ms);
+  session.cancel(other_id);  // The ack of its CANCEL would reveal the loss of `call`.
+  simulation.run_for(150ms);
+  drop_filter = {};
+  EXPECT_THAT(wait_for_completion(call), HasResponse("reader"));
+}
+
+TEST_F(IdentityChangeTest, KeyChangeInTheResolutionOfAHungCallAppliesToOtherConnections) {
+  const testing::Node& hung_server = add_server({.credentials = admin_key});
+  client = &add_client({.credentials = admin_key, .tuning = {.give_up_timeout = 400ms}});
+  session = client->open_session(*server);
+  connect_session();
+  // Each datagram of `hung_server` arrives in a poll in which the other connection has a call to send.
+  drop_filter = [&](const RecordedDatagram& datagram) {
+    if (datagram.source != hung_server.get_address()) return false;
+    client->get_endpoint().schedule_task(4950us, [this] { client->consume_cpu_time(100us, 0); });
+    client->get_endpoint().schedule_task(5ms, [this] { submit_call(kCustom, ""); });
+    return false;
+  };
+  const TrackedCall* call = nullptr;
+  const auto change_key = [&](const CallResult&) {
+    client->get_endpoint().set_credentials(Credentials({reader_key, admin_key}));
+    call = &submit_call(kCustom, "");
+  };
+  client->open_session(hung_server)
+      .call(kDefer, ByteView{}, {.timeout = 50ms, .on_resolution = change_key}, [](const CallResult&) {});
+  wait_until([&] { return call != nullptr; });
+  drop_filter = {};
+  EXPECT_THAT(wait_for_completion(*call), HasResponse("reader"));
+}
+
 }  // namespace
 }  // namespace crpc::test
