@@ -126,7 +126,9 @@ class AttemptRunner : public RedirectableSession, public RetryHandler {
     if (!is_unknown && call->stream_role == StreamRole::kLaterChunk &&
         (result.status == Status::kQueueFull || result.status == Status::kServerOverloaded))
       return complete_call(*call, result.get_completion());
-    if (!is_unknown && !begin_backoff(*call)) return give_up_call(*call, result);
+    // A redirected call completes after follow_redirect_later, or the caller's next call would precede that.
+    if (!is_unknown && !begin_backoff(*call) && result.status != Status::kRedirected)
+      return give_up_call(*call, result);
     call->result = result;
     call->needs_reset = true;
     // A resolution can arrive, and replace an unknown result, before the continuation runs.
@@ -148,7 +150,8 @@ class AttemptRunner : public RedirectableSession, public RetryHandler {
       completion.timing = resolution.get_completion().timing;
       return complete_call(*call, completion);
     }
-    if (call->callback && call->abort_status == Status::kOk &&
+    // A stream takes the answer to a repeated chunk for that of its only transmission.
+    if (call->callback && call->abort_status == Status::kOk && call->stream_role == StreamRole::kNone &&
         policy_.is_repeatable(call->method, resolution)) {
       cancel_timer(*call);
       call->may_have_run = true;
@@ -190,6 +193,8 @@ class AttemptRunner : public RedirectableSession, public RetryHandler {
 
   void start_wait(const CallPointer& call) {
     if (call->abort_status != Status::kOk) return end_wait(call);
+    if (!call->is_in_backoff && call->result->execution != Execution::kUnknown)
+      return give_up_call(*call, *call->result);
     EventLoop& loop = EventLoop::get_current();
     const TimePoint now = loop.get_time();
     Duration delay = resolution_timeout_;

@@ -122,6 +122,7 @@ class RetryingSession final : public AttemptRunner {
   }
 
   bool can_repeat_call(const Call& call) override {
+    if (call.is_stream_call) return false;
     bool is_idempotent = false;  // The predicate is the application's code, and may throw.
     EventLoop::get_current().get_context().run_callback(
         [&] { is_idempotent = policy_.is_idempotent(call.method); });

@@ -15,6 +15,11 @@ TEST(RoutingSimulationTest, OldProbeAnswerDoesNotOverrideALaterList) {
   EXPECT_EQ(run_routing_seed(930031324).violation, "");
 }
 
+TEST(RoutingSimulationTest, BalancedSessionFollowsARedirectAfterAnOutage) {
+  for (const std::uint64_t seed : {407'864'523, 408'169'377})
+    EXPECT_EQ(run_routing_seed(seed).violation, "") << "seed " << seed;
+}
+
 TEST(RoutingSimulationTest, SeedsReachEveryOutcomeAndReplay) {
   EventCounts totals;
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {

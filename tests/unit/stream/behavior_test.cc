@@ -819,5 +819,17 @@ TEST_F(SharedLinkTest, StreamsThatShareASessionDoNotTimeOut) {
   EXPECT_EQ(count_broken_streams(6, 100e6, true), 0);
 }
 
+TEST_F(StreamTest, IdempotentSessionDoesNotRepeatAChunkAfterARestart) {
+  testing::Node& server = add_server();
+  const Session session =
+      make_retrying_session(client.open_session(server), {.is_idempotent = [](MethodId) { return true; }});
+  const StreamWriter writer = sync_wait(open_stream(session, kStream));
+  handler_time = 10ms;
+  write_texts(writer, {"a", "b", "c"});
+  ASSERT_TRUE(simulation.run_until([this] { return !log.empty(); }, 1s));
+  server.restart();
+  EXPECT_EQ(format_outcomes(sync_wait(writer.wait_for_end())), "???");
+}
+
 }  // namespace
 }  // namespace crpc::stream_test

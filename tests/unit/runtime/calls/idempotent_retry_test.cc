@@ -142,5 +142,23 @@ TEST(IdempotentRetryOfAClientTest, TimedCallMovesFromADownServer) {
               HasResponse("other"));
 }
 
+TEST_F(IdempotentRetryTest, RetryReturnsFromADownServerToTheFirstAddress) {
+  start_nodes();
+  testing::Node& second_server = add_server();
+  session = make_retrying_session(
+      client->get_endpoint().open_session(ServerName({server->get_address(), second_server.get_address()}),
+                                          kUnnamedSession),
+      {.is_idempotent = is_deferring_method});
+  const TrackedCall& call = start_deferred_call("", {.timeout = 4s});
+  deferred_calls.back().refuse("busy", Status::kServerOverloaded);
+  wait_until([this] { return deferred_calls.size() == 2; });
+  ASSERT_EQ(second_server.get_endpoint().get_statistics().handlers_run, 1U);
+  second_server.pause();
+  simulation.run_for(1s);
+  ASSERT_EQ(deferred_calls.size(), 3U);
+  deferred_calls.back().respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+}
+
 }  // namespace
 }  // namespace crpc::test

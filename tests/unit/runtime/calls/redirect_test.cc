@@ -333,5 +333,17 @@ TEST(RedirectMessageTest, OnlyAnIpLiteralIsAnAddress) {
     EXPECT_EQ(parse_message(std::string("redirected to ") + text), std::nullopt) << text;
 }
 
+TEST_F(RedirectTest, CallFromTheCallbackOfAnExhaustedCallFollowsItsRedirect) {
+  open_retrying_session({.max_attempts = 1});
+  primary_index = 1;
+  const TrackedCall* next_call = nullptr;
+  session.call(kCustom, ByteView{}, {}, [&](const CallResult& result) {
+    EXPECT_THAT(result, match_refusal(Status::kRedirected, "not the primary"));
+    next_call = &submit_call(kCustom, "");
+  });
+  wait_until([&] { return next_call != nullptr; });
+  EXPECT_THAT(wait_for_completion(*next_call), HasResponse("1"));
+}
+
 }  // namespace
 }  // namespace crpc::test
