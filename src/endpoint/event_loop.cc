@@ -86,6 +86,11 @@ EventLoop::~EventLoop() {
   sessions_.clear();
 }
 
+void EventLoop::run_in_poll_scope(const std::function<void()>& task) {
+  const PollScope scope(*this);
+  task();
+}
+
 void EventLoop::shut_down() {
   const PollScope scope(*this);
   is_shut_down_ = true;

@@ -78,6 +78,8 @@ class EventLoop {
   bool poll_once();
   void run_once(Duration max_wait);
   TimePoint get_next_deadline() const;
+  /// Runs `task` outside a poll, with this endpoint as the current one, as callbacks require.
+  void run_in_poll_scope(const std::function<void()>& task);
   /// Completes every call. Callbacks can still use the owner meanwhile.
   void shut_down();
 

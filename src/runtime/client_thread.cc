@@ -99,8 +99,9 @@ ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_byte
 
 CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
                                  const CallOptions& options, CallCallback&& callback) {
+  if (is_closed_.load(std::memory_order_relaxed)) [[unlikely]]
+    return refuse_call(submission.method, Status::kClosed, kClientDestroyed, callback);
   if (!is_current()) return enqueue_call(target, submission, options, callback);
-  if (is_finishing_) return refuse_call(submission.method, Status::kClosed, kClientDestroyed, callback);
   Submission numbered = submission;
   numbered.id = make_call_id(CallOrigin::kEndpointThread, ++direct_call_count_);
   submit_to_endpoint(target, numbered, options, callback);
@@ -364,7 +365,7 @@ bool ClientThread::admit_retry(const SessionTarget& target) {
 
 CallId ClientThread::try_refuse_without_retry(const SessionTarget& target, MethodId method,
                                               const CallOptions& options, CallCallback& callback) {
-  if (!is_retry_limit_reached() || is_current()) return 0;
+  if (!is_retry_limit_reached() || is_current() || is_closed_.load()) return 0;
   if (is_queue_full(target))
     return refuse_for_full_queue(target, method, callback, /*is_retry_exhausted=*/true);
   const TimePoint now = submission_clock.get_time();
@@ -427,6 +428,10 @@ Duration ClientThread::enable_wake() {
 }
 
 void ClientThread::finish_work() {
+  loop_.run_in_poll_scope([this] { drain_ring(); });
+}
+
+void ClientThread::drain_ring() {
   is_finishing_ = true;
   ring_.close();
   // The endpoint's destructor completes these calls without transmitting them.

@@ -55,7 +55,7 @@ class ClientThread final : public EndpointThread, private CallSource {
                      bool is_retry_exhausted = false);
 
   /// True if the thread takes no further call.
-  bool has_closed() const { return is_inherited() || ring_.is_closed(); }
+  bool has_closed() const { return is_inherited() || is_closed_.load(); }
 
   /// The endpoint learns of a session only with its first call, which another server's backlog could refuse.
   void expect_several_peers();
@@ -124,7 +124,10 @@ class ClientThread final : public EndpointThread, private CallSource {
   /// space in the ring. Returns false after request_stop.
   bool post_after_calls(std::function<void()> task);
 
+  void close_submissions() override { is_closed_.store(true); }
   void finish_work() override;
+  /// Closes and empties the ring, and runs the tasks that wait for its calls.
+  void drain_ring();
   bool forward_calls(TimePoint now) override;
   Duration enable_wake() override;
   void disable_wake() override { wait_number_.store(0, std::memory_order_relaxed); }
@@ -162,6 +165,8 @@ class ClientThread final : public EndpointThread, private CallSource {
   const Statistics& statistics_;
   /// Spares the producers a cache miss on their SessionTarget while no queue is full.
   std::atomic<std::size_t> full_queue_count_{0};
+  /// From request_stop on, every new call is refused as closed, whatever the state of the queues.
+  std::atomic<bool> is_closed_{false};
   RecordRing ring_;
   DrainRateEstimator drain_rate_;
 

@@ -65,6 +65,7 @@ void EndpointThread::close_inherited_descriptors() {
 }
 
 void EndpointThread::request_stop() {
+  close_submissions();
   const std::lock_guard lock(mutex_);
   if (std::exchange(accepts_tasks_, false)) endpoint_->post_task([this] { is_running_ = false; });
 }

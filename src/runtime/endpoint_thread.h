@@ -55,6 +55,8 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   virtual void add_statistics(Statistics& total) const;
 
  protected:
+  /// Runs first in request_stop, so a thread whose post_task has failed sees its effect.
+  virtual void close_submissions() {}
   /// Runs before the endpoint is destroyed. The default transmits the last deferred replies.
   virtual void finish_work() { endpoint_->poll(); }
 
