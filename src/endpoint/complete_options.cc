@@ -1,5 +1,6 @@
 #include "endpoint/complete_options.h"
 
+#include "core/server/call_holder.h"
 #include "crpc/detail/fork_guard.h"
 #include "crypto/key_ring.h"
 #include "endpoint/default_log.h"
@@ -18,6 +19,13 @@ EndpointOptions complete_options(EndpointOptions options) {
       log_to_standard_error(LogLevel::kError, "the log callback threw: " + describe_current_exception());
     }
   };
+  if (options.interceptor) {
+    options.interceptor = [interceptor = std::move(options.interceptor)](ServerCall& call) {
+      HeldCalls& socket = HeldCalls::get_socket(call);
+      interceptor(call);
+      if (call) socket.restore_call(call);
+    };
+  }
   return options;
 }
 

@@ -79,11 +79,13 @@ class HeldCalls {
   // For the inline handler of a call.
 
   virtual ServerCallId get_call_id() const = 0;
+  /// Makes get_socket valid for `call` if that is the running call, moved away and back. Aborts any other.
+  virtual void restore_call(ServerCall& call) = 0;
   /// Returns a sequence of the call's connection below which no further call is held, and the client has the
   /// outcome of every held call or will never ask for it. It never decreases.
   virtual std::uint64_t get_acknowledged_sequence() = 0;
-  /// Empties `call`, which must not have been moved, and so invalidates its request. Pass the result once to
-  /// answer_call or abort_call. Large, timed and observed calls take the slower path of a deferred call.
+  /// Empties `call`, the running one, and so invalidates its request. Pass the result once to answer_call or
+  /// abort_call. Large, timed, moved and observed calls take the slower path of a deferred call.
   virtual HeldCallId hold_call(ServerCall& call) = 0;
 
   // For CallHolder::send_answers. Any order is correct; the order of hold_call takes the fewest datagrams.

@@ -33,6 +33,17 @@ HeldCallState& HeldCallQueue::get_state() const {
   return *connection.held_calls;
 }
 
+// Each DeferredCall has its own copy of the peer's address. A context that wraps one points to that too.
+void HeldCallQueue::restore_call(ServerCall& call) {
+  CallContext& context = *get_context(call);
+  if (context.peer == call_.peer) [[likely]]
+    return;
+  const SideEntry* const entry = call_.get_entry();
+  if (entry == nullptr || entry->running_call == nullptr || context.peer != entry->running_call->peer)
+    return call.send_reply(make_abort_reply("an interceptor put this call in the place of another"));
+  context.held_calls = this;
+}
+
 // The watermark passes a call once the side table has it. Continuing from the previous result visits each
 // entry of another method once, however long its handler runs.
 std::uint64_t HeldCallQueue::get_acknowledged_sequence() {

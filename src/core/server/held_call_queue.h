@@ -31,6 +31,7 @@ class HeldCallQueue final : public HeldCalls {
   void shut_down();
 
   ServerCallId get_call_id() const override { return {replies_.get_connection()->id, call_.get_sequence()}; }
+  void restore_call(ServerCall& call) override;
   std::uint64_t get_acknowledged_sequence() override;
   HeldCallId hold_call(ServerCall& call) override;
   void answer_call(HeldCallId id, const Handler& respond) override;

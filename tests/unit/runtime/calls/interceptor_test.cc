@@ -70,5 +70,32 @@ TEST_F(InterceptorTest, ObserverSeesTheAnswerOfEveryKindOfHandler) {
   EXPECT_EQ(audit_log.take_value(), "gateway handler_error 51");
 }
 
+TEST_F(InterceptorTest, HandlerRunsIfTheCallIsMovedBack) {
+  create_server({.interceptor = [](ServerCall& call) {
+    if (as_text(call.request()) == "observed") call.add_reply_observer([](const CallResult&) {});
+    ServerCall moved_call = std::move(call);
+    call = std::move(moved_call);
+  }});
+  server->register_method(
+      kCustom, [](ServerCall call) { call.respond(call.request()); }, Dispatch::kWorkerPool);
+  start_and_connect();
+  for (const MethodId method : {kEcho, kCustom}) {
+    for (const std::string& request : {std::string("a"), std::string("observed"), std::string(100'000, 'x')})
+      EXPECT_THAT(call_text(method, request), HasResponse(request));
+  }
+}
+
+TEST_F(InterceptorTest, CallThatReplacesAnotherIsAborted) {
+  const auto previous_call = std::make_shared<ServerCall>();
+  create_server({.interceptor = [previous_call](ServerCall& call) { std::swap(call, *previous_call); }});
+  server->register_method(kCustom, deferred_calls.make_callback(), Dispatch::kWorkerPool);
+  start_and_connect();
+  submit_text(kEcho, "");
+  session.call(kCustom, ByteView{}, kCallOptions, [](const CallResult&) {});
+  EXPECT_THAT(results.take_value(),
+              AllOf(HasOutcome(Status::kHandlerAborted, Execution::kUnknown), HasErrorText("interceptor")));
+  EXPECT_EQ(deferred_calls.get_count(), 0U);
+}
+
 }  // namespace
 }  // namespace crpc::test
