@@ -30,16 +30,17 @@ CallError record_queue_timeout(const Call& call) {
 
 }  // namespace
 
-void ClientEngine::open_session(std::shared_ptr<ClientSession> session, const ServerName& server,
+void ClientEngine::open_session(const std::shared_ptr<ClientSession>& session, const ServerName& server,
                                 const SessionOptions& options) {
   validate_options(options);
   const std::vector<Address> addresses = server.get_addresses();
   if (!addresses.empty() && addresses.front().port == 0)
     throw Error("the server address " + server.to_string() + " needs a port from 1 to 65535");
-  const NameState* const name = NameState::find_state(server);
+  connections_.add_session(session, server, options);
+  // A list of one address shares its peer with that address, whose name has no state.
+  const NameState* const name = NameState::find_state(session->peer->routes.get_name());
   session->has_address_choice =
       name != nullptr && !name->resolver_factory && !options.pin_incarnation && !session->follows_redirects;
-  connections_.add_session(std::move(session), server, options);
   queues_.set_shared(is_queue_shared());
 }
 

@@ -20,7 +20,7 @@ class ClientEngine {
   CallQueues& get_queues() { return queues_; }
 
   /// Takes a new session, and keeps it at least until release_session. Throws Error.
-  void open_session(std::shared_ptr<ClientSession> session, const ServerName& server,
+  void open_session(const std::shared_ptr<ClientSession>& session, const ServerName& server,
                     const SessionOptions& options);
   void release_session(ClientSession& session) { queues_.release_session(session); }
   void close_session(ClientSession& session);
