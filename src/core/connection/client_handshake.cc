@@ -62,6 +62,7 @@ Handshake::Handshake(CoreContext& context, const Route& route, std::uint64_t con
 void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, Duration min_backoff,
                            TimePoint now) {
   purpose_ = purpose;
+  may_ask_version_ = true;
   if (!key_exchange_) {
     exchange_start_time_ = now;
     key_exchange_ = std::make_unique<KeyExchange>(context_.key_ring, get_key_id(), id_);
@@ -90,6 +91,13 @@ void Handshake::schedule_next_hello(Duration min_backoff, TimePoint now) {
 
 void Handshake::ask_incarnation() {
   send_hello_datagram(context_, id_, get_key_id(), route_, HelloPurpose::kAskIncarnation, {});
+}
+
+void Handshake::ask_version() {
+  for (const KeyId key_id : context_.key_ring.get_offered_key_ids()) {
+    if (key_id != get_key_id())
+      send_hello_datagram(context_, id_, key_id, route_, HelloPurpose::kAskIncarnation, {});
+  }
 }
 
 KeyId Handshake::get_key_id() const { return select_offered_key(context_.key_ring, key_id_); }
@@ -137,6 +145,8 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice, Duration
     case NoticeReason::kKeyNotAccepted:
       key_rejection_lifetime_ = kRefusalLifetime;
       is_server_insecure_ = (notice.value & 1) != 0;
+      // Only a server of protocol 2 sets this field, to a range of key ids.
+      if (notice.incarnation != 0 && std::exchange(may_ask_version_, false)) ask_version();
       return std::nullopt;
     case NoticeReason::kUseOtherKey:
       if (notice.header.key_id != get_key_id()) restart_key_exchange(notice.header.key_id);

@@ -97,6 +97,9 @@ class Handshake {
  private:
   /// The server has asked for another HELLO.
   void schedule_retry();
+  /// Sends a HELLO under each other offered key. A server of protocol 2 does not read the list of keys, and
+  /// reports its version only under a key that it has.
+  void ask_version();
   /// The server has no time for this key exchange now.
   void postpone_hello(TimePoint retry_time);
   void schedule_next_hello(Duration min_backoff, TimePoint now);
@@ -122,6 +125,8 @@ class Handshake {
   std::uint8_t busy_lifetime_ = 0;
   /// Of the latest key rejection. That is unauthenticated, so it only explains a timeout.
   bool is_server_insecure_ = false;
+  /// Limits ask_version to once per send_hello, because anyone can forge its trigger.
+  bool may_ask_version_ = false;
   std::optional<CallError> refusal_error_;
   TimePoint exchange_start_time_;
   TimePoint last_hello_time_;

@@ -109,5 +109,27 @@ TEST_F(HandshakeTest, NoticeOfAnotherVersionFailsTheCallAtOnce) {
                                         "needs protocol version 2, but this endpoint has version 3")));
 }
 
+TEST_F(HandshakeTest, OlderServerThatLacksTheFirstKeyIsIncompatible) {
+  start_nodes({}, {.credentials = Credentials({other_key, key})});
+  // As a server of protocol 2, which reads only the key of a HELLO's header.
+  drop_filter = [this](const RecordedDatagram& datagram) {
+    const auto hello = parse_control<detail::Hello>(datagram);
+    const detail::Notice mismatch{
+        {DatagramType::kNotice, get_key_id(key)}, hello.handshake, detail::NoticeReason::kVersionMismatch, 2};
+    const detail::Notice rejection{{DatagramType::kNotice, detail::kInsecureKeyId},
+                                   hello.handshake,
+                                   detail::NoticeReason::kKeyNotAccepted,
+                                   std::uint64_t{detail::KeyId{hello.header.key_id}} << 32,
+                                   1};
+    inject_datagram({datagram.destination, datagram.source,
+                     hello.header.key_id == get_key_id(key)
+                         ? seal_control(mismatch, key)
+                         : seal_control(rejection, Credentials::make_insecure())});
+    return true;
+  };
+  EXPECT_THAT(run_call(kEcho, ""), match_refusal(Status::kIncompatiblePeer, "needs protocol version 2"));
+  EXPECT_EQ(datagrams.size(), 2U);
+}
+
 }  // namespace
 }  // namespace crpc::test
