@@ -1,6 +1,7 @@
 add_library(crpc_c SHARED call.cc client.cc completion_queue.cc interceptor.cc sharded_session.cc)
 add_library(crpc::c ALIAS crpc_c)
 target_include_directories(crpc_c PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_include_directories(crpc_c PRIVATE ${PROJECT_SOURCE_DIR}/src)  # For ForkDetector.
 target_link_libraries(crpc_c PRIVATE crpc::replication fmt::fmt)
 target_compile_definitions(crpc_c PRIVATE CRPC_VERSION="${PROJECT_VERSION}")
 set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/crpc_c.map)

@@ -43,7 +43,7 @@ class CallIdOutput {
   crpc_call_id* call_id_;
 };
 
-crpc::MethodId get_method_id(std::uint16_t method) { return method; }
+crpc::MethodId get_method_id(crpc::MethodId method) { return method; }
 
 crpc::MethodId get_method_id(const char* method_name) {
   const std::string_view name = require_argument(method_name, "method_name");
@@ -161,6 +161,23 @@ crpc_error* crpc_call_options_set_metadata(crpc_call_options* options, const cha
 }
 
 void crpc_call_options_destroy(crpc_call_options* options) { delete options; }
+
+crpc_error* crpc_session_call_blocking_by_id(crpc_session* session, uint64_t method, const void* request,
+                                             size_t request_size, const crpc_call_options* options,
+                                             crpc_result** result) {
+  return call_blocking(session, method, request, request_size, options, result);
+}
+
+crpc_error* crpc_session_call_by_id(crpc_session* session, uint64_t method, const void* request,
+                                    size_t request_size, const crpc_call_options* options,
+                                    crpc_result_callback on_result, crpc_result_callback on_resolution,
+                                    void* user_data, crpc_call_id* call_id) {
+  return submit_call(session, method, request, request_size, options, on_result, on_resolution, user_data,
+                     call_id);
+}
+
+#undef crpc_session_call_blocking
+#undef crpc_session_call
 
 crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method, const void* request,
                                        size_t request_size, const crpc_call_options* options,

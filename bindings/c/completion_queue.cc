@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "handles.h"
+#include "util/fork_detector.h"
 
 using crpc::c::require_argument;
 
@@ -18,28 +19,31 @@ struct crpc_completion_queue {
   explicit crpc_completion_queue(int descriptor) : descriptor_(descriptor) {}
   crpc_completion_queue(const crpc_completion_queue&) = delete;
   crpc_completion_queue& operator=(const crpc_completion_queue&) = delete;
-  ~crpc_completion_queue() { close(descriptor_); }
+  ~crpc_completion_queue() { close_descriptor(); }
 
-  int get_descriptor() const { return descriptor_; }
+  /// An inherited queue has the parent's completions and eventfd, and its mutex may be locked for ever.
+  const crpc::detail::ForkDetector& get_fork_detector() const { return fork_detector_; }
+  int get_descriptor() const { return fork_detector_.is_inherited() ? -1 : descriptor_; }
+  void close_descriptor() const { close(descriptor_); }
 
   void add_completion(crpc_completion completion, const crpc::CallResult& result) {
     completion.status = static_cast<crpc_status>(result.status);
     completion.execution = static_cast<crpc_execution>(result.execution);
     const crpc::ByteView response = result.response();
     completion.response_size = response.size();
-    std::unique_lock lock(mutex_);
+    const std::lock_guard lock(mutex_);
     if (result.is_ok() && response.size() <= kMaxCopiedBytes && result.get_completion().timing == nullptr) {
       filled_.responses.insert(filled_.responses.end(), response.begin(), response.end());
     } else {
       completion.result = filled_.results.emplace_back(new crpc_result{result}).get();
     }
     filled_.completions.push_back(completion);
-    const bool must_signal = std::exchange(is_consumer_waiting_, false);
-    lock.unlock();
-    if (must_signal) eventfd_write(descriptor_, 1);
+    // Once the mutex is free, the consumer may take this completion and destroy the queue.
+    if (std::exchange(is_consumer_waiting_, false)) eventfd_write(descriptor_, 1);
   }
 
   std::span<const crpc_completion> take_completions() {
+    if (fork_detector_.is_inherited()) return {};
     taken_.completions.clear();
     taken_.responses.clear();
     taken_.results.clear();
@@ -68,6 +72,7 @@ struct crpc_completion_queue {
     std::vector<std::unique_ptr<crpc_result>> results;
   };
 
+  const crpc::detail::ForkDetector fork_detector_;
   int descriptor_;
   std::mutex mutex_;
   Batch filled_;
@@ -94,7 +99,12 @@ size_t crpc_completion_queue_take(crpc_completion_queue* queue, const crpc_compl
   return batch.size();
 }
 
-void crpc_completion_queue_destroy(crpc_completion_queue* queue) { crpc::c::destroy_handle(queue); }
+void crpc_completion_queue_destroy(crpc_completion_queue* queue) {
+  if (queue == nullptr || !queue->get_fork_detector().is_inherited()) return crpc::c::destroy_handle(queue);
+  const crpc::c::CancellationBlocker blocker;
+  queue->close_descriptor();
+  crpc::detail::retain_inherited_object(queue);
+}
 
 uint64_t crpc_derive_method_id(const char* method_name) { return crpc::derive_method_id(method_name); }
 
@@ -103,7 +113,7 @@ crpc_submission crpc_session_submit(crpc_session* session, uint64_t method, cons
                                     bool resolves, crpc_completion_queue* queue, uint64_t tag) {
   crpc_submission submission{};
   submission.error = crpc::c::catch_errors([&] {
-    require_argument(queue, "queue");
+    require_argument(queue, "queue")->get_fork_detector().check_not_inherited("completion queue");
     crpc::CallOptions call_options = crpc::c::copy_options(options);
     if (timeout_ns != 0) call_options.timeout = crpc::Duration(timeout_ns);
     if (resolves) {

@@ -277,12 +277,13 @@ CRPC_NODISCARD crpc_error* crpc_call_options_set_metadata(crpc_call_options* opt
                                                           const void* value, size_t value_size);
 void crpc_call_options_destroy(crpc_call_options* options);
 
-/* Submits a call to a numbered method and waits for its result, which the caller destroys. After an error,
- * nothing was submitted. Inside a callback the result is CRPC_STATUS_WOULD_DEADLOCK. `options` may be NULL.
- */
-CRPC_NODISCARD crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method,
-                                                      const void* request, size_t request_size,
-                                                      const crpc_call_options* options, crpc_result** result);
+/* Submits a call and waits for its result, which the caller destroys. `method` is a method's number, or the
+ * result of crpc_derive_method_id. After an error, nothing was submitted. Inside a callback the result is
+ * CRPC_STATUS_WOULD_DEADLOCK. `options` may be NULL. */
+CRPC_NODISCARD crpc_error* crpc_session_call_blocking_by_id(crpc_session* session, uint64_t method,
+                                                            const void* request, size_t request_size,
+                                                            const crpc_call_options* options,
+                                                            crpc_result** result);
 
 /* Submits a call. After an error, nothing was submitted and no callback runs. Otherwise `on_result` runs
  * exactly once, by the deadline; for a call that is refused locally, possibly on the calling thread.
@@ -292,11 +293,25 @@ CRPC_NODISCARD crpc_error* crpc_session_call_blocking(crpc_session* session, uin
  *
  * `options`, `on_resolution` and `call_id` may be NULL. The callbacks may run before this function returns,
  * but only after `call_id` is written. */
+CRPC_NODISCARD crpc_error* crpc_session_call_by_id(crpc_session* session, uint64_t method,
+                                                   const void* request, size_t request_size,
+                                                   const crpc_call_options* options,
+                                                   crpc_result_callback on_result,
+                                                   crpc_result_callback on_resolution, void* user_data,
+                                                   crpc_call_id* call_id);
+
+/* The exported functions of these two names take 16 bits, which would truncate an id to another method's
+ * number. The macros make a C program call the two above instead. */
+CRPC_NODISCARD crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method,
+                                                      const void* request, size_t request_size,
+                                                      const crpc_call_options* options, crpc_result** result);
 CRPC_NODISCARD crpc_error* crpc_session_call(crpc_session* session, uint16_t method, const void* request,
                                              size_t request_size, const crpc_call_options* options,
                                              crpc_result_callback on_result,
                                              crpc_result_callback on_resolution, void* user_data,
                                              crpc_call_id* call_id);
+#define crpc_session_call_blocking crpc_session_call_blocking_by_id
+#define crpc_session_call crpc_session_call_by_id
 
 /* As the two above, for a named method, such as one of generated stubs: "bank.Shard/Debit". */
 CRPC_NODISCARD crpc_error* crpc_session_call_blocking_by_name(crpc_session* session, const char* method_name,
@@ -352,7 +367,8 @@ CRPC_NODISCARD crpc_error* crpc_result_copy(const crpc_result* result, crpc_resu
 void crpc_result_destroy(crpc_result* result);
 
 /* A completion queue collects results for an event loop, or for a language whose callbacks from C are slow.
- * Any thread may submit to it, and one at a time takes from it. */
+ * Any thread may submit to it, and one at a time takes from it. A queue that was inherited through fork is
+ * empty and has the descriptor -1, and a submission to it is an error. */
 
 typedef struct crpc_completion {
   uint64_t tag;

@@ -1,6 +1,9 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/eventfd.h>
+#include <sys/wait.h>
 
 #include <condition_variable>
 #include <deque>
@@ -466,6 +469,111 @@ TEST_F(CApiTest, CallByNameRunsOnlyItsOwnMethod) {
                                                      store_status, nullptr, promise, nullptr)),
               "");
     EXPECT_EQ(status.get(), expected_status);
+  }
+}
+
+TEST_F(CApiTest, CallTakesTheWholeIdOfANamedMethod) {
+  EXPECT_EQ(format_result(call_blocking(kDerivedEcho, "a").get()), "ok/executed/a");
+  submit_call(kDerivedEcho, "b");
+  EXPECT_THAT(log.wait_for_results(1), ElementsAre("ok/executed/b"));
+}
+
+/// Polls `queue` until it has completions, and returns their number.
+std::size_t wait_for_completions(crpc_completion_queue* queue) {
+  for (const crpc_completion* completions = nullptr;; std::this_thread::yield()) {
+    if (const std::size_t count = crpc_completion_queue_take(queue, &completions)) return count;
+  }
+}
+
+TEST_F(CApiTest, CompletionIsNotTakenBeforeTheLastWriteToItsQueue) {
+  const auto queue = create_owned(crpc_completion_queue_destroy, crpc_completion_queue_create);
+  // A blocking eventfd at its maximum holds the client's thread inside the write.
+  const int descriptor = crpc_completion_queue_get_descriptor(queue.get());
+  ASSERT_EQ(fcntl(descriptor, F_SETFL, 0), 0);
+  ASSERT_EQ(eventfd_write(descriptor, UINT64_MAX - 1), 0);
+  ASSERT_EQ(take_message(
+                crpc_session_submit(session.get(), kEcho, nullptr, 0, 0, options.get(), false, queue.get(), 0)
+                    .error),
+            "");
+  std::future<std::size_t> count = std::async(std::launch::async, wait_for_completions, queue.get());
+  EXPECT_EQ(count.wait_for(200ms), std::future_status::timeout);
+  eventfd_t value = 0;
+  ASSERT_EQ(eventfd_read(descriptor, &value), 0);
+  EXPECT_EQ(count.get(), 1U);
+}
+
+TEST_F(CApiTest, InheritedCompletionQueueIsEmptyAndTakesNoCall) {
+  const auto queue = create_owned(crpc_completion_queue_destroy, crpc_completion_queue_create);
+  const auto submit_to_queue = [&] {
+    return take_message(
+        crpc_session_submit(session.get(), kEcho, nullptr, 0, 0, options.get(), false, queue.get(), 0).error);
+  };
+  ASSERT_EQ(take_message(crpc_session_close(session.get())), "");
+  ASSERT_EQ(submit_to_queue(), "");
+  // A sanitizer's allocator may not survive the fork of a process with several threads.
+  client.reset();
+  server.stop();
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    const crpc_completion* completions = nullptr;
+    const bool is_correct = crpc_completion_queue_take(queue.get(), &completions) == 0 &&
+                            crpc_completion_queue_get_descriptor(queue.get()) == -1 &&
+                            submit_to_queue().find("inherited through fork") != std::string::npos;
+    crpc_completion_queue_destroy(queue.get());
+    _exit(is_correct ? 0 : 1);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child_id, &status, 0), child_id);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(wait_for_completions(queue.get()), 1U);
+}
+
+// Each thread destroys its own session and queue as soon as it may, while the main thread ends the rest.
+TEST_F(CApiTest, ShutdownUnderLoadCompletesEveryCall) {
+  for (std::uint32_t seed = 1; seed <= 40; ++seed) {
+    client = create_owned(crpc_client_destroy, crpc_client_create, credentials.get(), nullptr);
+    const auto session_options = create_unnamed_options();
+    crpc_session_options_set_max_queued_calls(session_options.get(), 16);
+    session = open_session(session_options.get());
+    std::atomic<std::uint32_t> burst_count = 0;
+    std::atomic<std::int64_t> missing_callback_count = 0;
+    const auto count_callback = [](const crpc_result* /*result*/, void* user_data) {
+      --*static_cast<std::atomic<std::int64_t>*>(user_data);
+    };
+    const auto submit_bursts = [&](const std::stop_token& stop_token, std::uint32_t thread_seed) {
+      for (std::mt19937 random(thread_seed); !stop_token.stop_requested(); ++burst_count) {
+        auto retrying_session =
+            create_owned(crpc_session_destroy, crpc_make_retrying_session, session.get(), nullptr);
+        const auto queue = create_owned(crpc_completion_queue_destroy, crpc_completion_queue_create);
+        std::size_t call_count = 1 + random() % 64;
+        for (std::size_t index = 0; index < call_count; ++index) {
+          crpc_session* const target = random() % 2 == 0 ? session.get() : retrying_session.get();
+          const crpc::MethodId method = random() % 8 == 0 ? kRefuse : kEcho;
+          const crpc_submission submission =
+              crpc_session_submit(target, method, "a", 1, 5'000'000, nullptr, false, queue.get(), index);
+          ASSERT_EQ(take_message(submission.error), "");
+          ++missing_callback_count;
+          ASSERT_EQ(take_message(crpc_session_call(target, method, "a", 1, options.get(), count_callback,
+                                                   nullptr, &missing_callback_count, nullptr)),
+                    "");
+          if (random() % 4 == 0) {
+            ASSERT_EQ(take_message(crpc_session_cancel(target, submission.call_id)), "");
+          }
+        }
+        retrying_session.reset();
+        while (call_count > 0) call_count -= wait_for_completions(queue.get());
+      }
+    };
+    {
+      const std::jthread first_thread(submit_bursts, 2 * seed);
+      const std::jthread second_thread(submit_bursts, 2 * seed + 1);
+      while (burst_count < seed % 5) std::this_thread::yield();
+      if (seed % 3 == 0) {
+        EXPECT_EQ(take_message(crpc_session_close(session.get())), "");
+      }
+      client.reset();
+    }
+    ASSERT_EQ(missing_callback_count, 0) << "seed " << seed;
   }
 }
 
