@@ -3,23 +3,58 @@
 // Lets Method use Protocol Buffers messages. A program that includes this header links libprotobuf.
 
 #include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <google/protobuf/message_lite.h>
 
+#include <algorithm>
 #include <concepts>
 #include <cstdint>
 #include <tuple>
+#include <vector>
 
 #include "crpc/attachment.h"
 
 namespace crpc {
+namespace detail {
 
+/// False if neither `Message` nor a message within it can have a map field.
+template <class Message>
+bool can_contain_map() {
+  if constexpr (requires { Message::descriptor()->field_count(); }) {
+    std::vector<decltype(Message::descriptor())> types{Message::descriptor()};
+    for (std::size_t type_index = 0; type_index < types.size(); ++type_index) {
+      const auto* type = types[type_index];
+      if (type->extension_range_count() > 0) return true;
+      for (int index = 0; index < type->field_count(); ++index) {
+        if (type->field(index)->is_map()) return true;
+        const auto* field_type = type->field(index)->message_type();
+        if (field_type != nullptr && std::ranges::count(types, field_type) == 0) types.push_back(field_type);
+      }
+    }
+    return false;
+  } else {
+    return true;
+  }
+}
+
+}  // namespace detail
+
+/// Equal messages have equal encodings, which replicas compare: the entries of a map are sorted.
 template <std::derived_from<google::protobuf::MessageLite> Message>
 struct Codec<Message> {
   static constexpr bool kCopiesInput = true;
 
   static std::size_t get_encoded_size(const Message& message) { return message.ByteSizeLong(); }
   static void encode_message(const Message& message, std::span<std::byte> output) {
-    std::ignore = message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(output.data()));
+    static const bool needs_sorting = detail::can_contain_map<Message>();
+    if (!needs_sorting) {  // The streams would double the time for a small message.
+      std::ignore = message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(output.data()));
+      return;
+    }
+    google::protobuf::io::ArrayOutputStream array(output.data(), static_cast<int>(output.size()));
+    google::protobuf::io::CodedOutputStream stream(&array);
+    stream.SetSerializationDeterministic(true);
+    message.SerializeWithCachedSizes(&stream);
   }
   /// Limits::max_message_bytes is at most 1 GiB, so the size fits an int.
   static bool decode_message(ByteView input, Message& message) {

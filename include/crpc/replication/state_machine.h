@@ -22,6 +22,8 @@ namespace detail {
 
 class OperationRunner;
 
+[[noreturn]] void throw_result_size_error(std::size_t result_bytes);
+
 enum class ResultKind : std::uint8_t { kSuccess, kDecline, kAbort, kRejection };
 
 /// Whether `Member` points to a handler of `Request` that is a const member function.
@@ -49,11 +51,17 @@ class Operation {
   Message decode_input() const {
     return decode_message<Message>(input_);
   }
-  /// The same on every replica. Use it instead of a clock.
-  LogTime get_time() const { return time_; }
+  /// The same on every replica, and never before that of an earlier command or query. Use it instead of a
+  /// clock.
+  LogTime get_time() const {
+    was_time_read_ = true;
+    return time_;
+  }
 
-  /// Makes the result `size` bytes long. The caller fills them completely.
+  /// Makes the result `size` bytes long. The caller fills them completely. Throws Error from 1 GiB on.
   std::span<std::byte> allocate_result(std::size_t size) {
+    if (size > max_result_bytes_) [[unlikely]]
+      detail::throw_result_size_error(size);
     kind_ = detail::ResultKind::kSuccess;
     output_->truncate(result_offset_);
     return {output_->append_space(size), size};
@@ -98,14 +106,16 @@ class Operation {
   LogTime time_;
   crpc::detail::ByteBuffer* output_ = nullptr;
   std::size_t result_offset_ = 0;
+  std::size_t max_result_bytes_ = 0;
   detail::ResultKind kind_ = detail::ResultKind::kSuccess;
+  mutable bool was_time_read_ = false;
 };
 
 /// The state of a shard. Each replica has one object, and uses it from one thread at a time, so it needs no
 /// locks. All objects start in the same state.
 ///
 /// If apply_command or run_query throws, that call gets Status::kHandlerAborted, and the changes before the
-/// exception stay. std::bad_alloc, and any exception of read_snapshot, stops the replica.
+/// exception stay. std::bad_alloc of apply_command, and any exception of read_snapshot, stops the replica.
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
@@ -114,7 +124,7 @@ class StateMachine {
   /// deterministic: the same state and command give the same new state and result. It must not block.
   virtual void apply_command(Operation& command) = 0;
   /// Reads the state. It runs only on the primary, and sees every command that was confirmed before the
-  /// query.
+  /// query. It may run twice for one call.
   virtual void run_query(Operation& query) const = 0;
 
   /// Writes the whole state, to initialize another replica or to shorten the log. No command is applied

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "wire/error_message.h"
 #include "wire/failure.h"
 
 namespace crpc::detail {
@@ -38,9 +39,7 @@ void OutcomeRecorder::record_failure(std::uint64_t sequence, SideEntry* entry, c
   } else if (reply.status != Status::kHandlerError) {
     ++statistics.handlers_failed;
   }
-  std::size_t size = std::min(reply.payload.size(), kMaxErrorMessageBytes);
-  // A cut before a continuation byte would split a UTF-8 character.
-  while (size > 0 && size < reply.payload.size() && (reply.payload[size] >> 6) == std::byte{2}) --size;
+  const std::size_t size = cut_error_message(reply.payload).size();
   std::array<std::byte, sizeof(FailureHeader) + kMaxErrorMessageBytes> payload;
   new (payload.data()) FailureHeader{reply.is_retry_exhausted ? kRetryExhaustedStatus : reply.status,
                                      reply.execution, reply.error_code};

@@ -3,27 +3,68 @@
 #include <optional>
 
 namespace crpc::replication::detail {
+namespace {
+
+struct FailureTotals {
+  std::size_t count = 0;
+  std::size_t surcharge = 0;
+};
+
+FailureTotals sum_failures(ByteView results) {
+  FailureTotals totals;
+  for (FieldReader reader(results); !reader.is_finished();) {
+    const Result result = read_result(reader);
+    if (result.kind == ResultKind::kSuccess) continue;
+    ++totals.count;
+    totals.surcharge += kChargedMessageBytes - (result.payload.size() - sizeof(std::uint32_t));
+  }
+  return totals;
+}
+
+}  // namespace
+
+void CompletionRecords::add_failures(ByteView results) {
+  const FailureTotals totals = sum_failures(results);
+  failure_count_ += totals.count;
+  message_surcharge_ += totals.surcharge;
+}
+
+void CompletionRecords::remove_failures(ByteView results) {
+  const FailureTotals totals = sum_failures(results);
+  failure_count_ -= totals.count;
+  message_surcharge_ -= totals.surcharge;
+}
 
 void CompletionRecords::store_run(std::uint64_t first_sequence, std::uint64_t sequence_count,
-                                  ByteView operations, ByteView results) {
+                                  ByteView operations, ByteView results, bool has_failure) {
   bytes_.append_value(
       StoredRun{first_sequence, first_sequence + sequence_count, operations.size(), results.size()});
   bytes_.append_bytes(operations);
   bytes_.append_bytes(results);
+  if (has_failure) add_failures(results);
 }
 
 void CompletionRecords::acknowledge_calls(std::uint64_t sequence) {
   constexpr std::size_t kMaxIdleBytes = std::size_t{16} << 10;
+  constexpr std::size_t kMaxCapacityFactor = 16;
   acknowledged_sequence_ = std::max(acknowledged_sequence_, sequence);
   while (get_size() > 0) {
     const auto run = FieldReader(get_runs()).read_value<StoredRun>();
     if (run.end_sequence > acknowledged_sequence_) break;
+    if (failure_count_ > 0)
+      remove_failures(get_runs().subspan(sizeof(run) + run.operation_bytes, run.result_bytes));
     begin_offset_ += sizeof(run) + run.operation_bytes + run.result_bytes;
   }
   const std::size_t size = get_size();
   if (begin_offset_ == 0 || begin_offset_ < 2 * size) return;
-  std::memcpy(bytes_.data(), bytes_.data() + begin_offset_, size);
-  size == 0 ? bytes_.clear(kMaxIdleBytes) : bytes_.truncate(size);
+  if (bytes_.capacity() > std::max(kMaxIdleBytes, kMaxCapacityFactor * size)) {
+    ByteBuffer smaller_bytes;
+    smaller_bytes.append_bytes(get_runs());
+    bytes_ = std::move(smaller_bytes);
+  } else {
+    std::memcpy(bytes_.data(), bytes_.data() + begin_offset_, size);
+    bytes_.truncate(size);
+  }
   begin_offset_ = 0;
 }
 
@@ -50,7 +91,12 @@ void CompletionRecords::append_findings(std::span<const ResolutionRequest> reque
   }
   const std::size_t end_size = output.size() + max_bytes;
   for (std::size_t index = 0; index < requests.size() && output.size() < end_size; ++index) {
-    if (const std::optional<Record>& record = records[index]) {
+    const std::optional<Record>& record = records[index];
+    // The slack covers the headers, and the findings before this one.
+    if (record && record->input.size() + record->result.payload.size() + 2 * max_bytes >
+                      ResultHeader::kMaxPayloadBytes) {
+      output.append_value(Finding::kTooLarge);
+    } else if (record) {
       output.append_value(Finding::kRecorded);
       output.append_value(static_cast<std::uint32_t>(record->input.size()));
       output.append_bytes(record->input);
@@ -70,6 +116,11 @@ void CompletionRecords::write_snapshot(SnapshotWriter& writer) const {
 void CompletionRecords::read_snapshot(SnapshotReader& reader) {
   acknowledged_sequence_ = reader.read_message<std::uint64_t>();
   bytes_.append_bytes(as_bytes(reader.read_message<std::string>()));
+  for (FieldReader runs(get_runs()); !runs.is_finished();) {
+    const auto run = runs.read_value<StoredRun>();
+    runs.read_bytes(run.operation_bytes);
+    add_failures(runs.read_bytes(run.result_bytes));
+  }
 }
 
 }  // namespace crpc::replication::detail

@@ -12,6 +12,8 @@ namespace crpc::replication::detail {
 class CompletionRecords {
  public:
   std::size_t get_size() const { return bytes_.size() - begin_offset_; }
+  /// As get_size, with kChargedMessageBytes for each error message, so it is equal on all replicas.
+  std::size_t get_charged_size() const { return get_size() + message_surcharge_; }
   /// Prepares acknowledge_calls, and store_run for about `run_bytes`.
   [[gnu::always_inline]] void prefetch_ends(std::size_t run_bytes) const {
     crpc::detail::prefetch_for_read(bytes_.data() + begin_offset_, std::min<std::size_t>(get_size(), 256));
@@ -22,7 +24,7 @@ class CompletionRecords {
 
   /// `sequence_count` is the number of sequences that `operations` span.
   void store_run(std::uint64_t first_sequence, std::uint64_t sequence_count, ByteView operations,
-                 ByteView results);
+                 ByteView results, bool has_failure);
   /// Frees the runs below `sequence`. One that was applied after a run of higher sequences waits for that.
   void acknowledge_calls(std::uint64_t sequence);
   /// Appends a Finding for each of `requests`, which ascend, until `output` has grown by `max_bytes`.
@@ -43,9 +45,15 @@ class CompletionRecords {
 
   ByteView get_runs() const { return bytes_.get_view().subspan(begin_offset_); }
 
+  void add_failures(ByteView results);
+  void remove_failures(ByteView results);
+
   ByteBuffer bytes_;
   std::size_t begin_offset_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
+  std::size_t failure_count_ = 0;
+  /// The charged bytes of the failures' messages minus their real bytes, modulo 2^64.
+  std::size_t message_surcharge_ = 0;
 };
 
 }  // namespace crpc::replication::detail

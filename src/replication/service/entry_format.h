@@ -1,7 +1,7 @@
 #pragma once
 
 // The contents of a log entry, which consensus treats as opaque, and of the results of applying it. Data
-// directories store entries, so a change needs a new kEntryVersion. Integers are little-endian.
+// directories store entries, so a change needs a new kMaxEntryVersion. Integers are little-endian.
 //
 //   entry      EntryHeader, then records
 //   record     RecordHeader, then a body that depends on its kind
@@ -22,7 +22,11 @@ using crpc::detail::ByteBuffer;
 
 static_assert(std::endian::native == std::endian::little);
 
-inline constexpr std::uint64_t kEntryVersion = 1;
+/// Version 2 has the layout of version 1, and other rules for the sizes of results and completion records. A
+/// primary writes it once all three members apply it.
+inline constexpr std::uint64_t kFirstEntryVersion = 1;
+inline constexpr std::uint64_t kMaxEntryVersion = 2;
+inline constexpr std::uint64_t kEntryVersion = kFirstEntryVersion;
 
 /// Returns the size limit of a command. An entry is one message, and may have further commands.
 constexpr std::size_t compute_max_input_bytes(std::size_t max_message_bytes) {
@@ -42,7 +46,7 @@ struct EntryHeader {
 };
 
 enum class RecordKind : std::uint32_t {
-  kCalls = 1,    ///< RunHeader, then operations.
+  kCalls = 1,    ///< RunHeader, then operations. Without any, it only acknowledges.
   kOpen = 2,     ///< SecretDigest. The result is the new handle.
   kResolve = 3,  ///< SecretDigest, then ResolutionRequests. The result has a Finding for a prefix of them.
   kRelease = 4,  ///< SecretDigest.
@@ -61,6 +65,11 @@ struct RunHeader {
   std::uint64_t acknowledged_sequence;
 };
 
+/// A run of kNoConnection has no sequences. It has the first header if the primary has registered its
+/// methods, and the second if not, which Replica::submit_command allows.
+inline constexpr RunHeader kRegisteredRun{UINT64_MAX, 0};
+inline constexpr RunHeader kUnregisteredRun{0, 0};
+
 struct OperationHeader {
   std::uint32_t input_bytes;
   /// From RunHeader::first_sequence.
@@ -75,8 +84,8 @@ struct ResolutionRequest {
 };
 
 /// What the log knows about a call. kRecorded is followed by the 4-byte size of the input, the input and the
-/// result.
-enum class Finding : std::uint8_t { kUnknown, kNotApplied, kRecorded };
+/// result. kTooLarge is a record that would exceed ResultHeader::kMaxPayloadBytes.
+enum class Finding : std::uint8_t { kUnknown, kNotApplied, kRecorded, kTooLarge };
 
 /// The payload of every kind but kSuccess is a 4-byte error code and a message.
 struct ResultHeader {
@@ -90,6 +99,10 @@ struct ResultHeader {
 
   std::uint32_t bits;
 };
+
+/// A response carries no longer error message. Two builds may word one differently, so from entry version 2
+/// on, each message in a completion record counts as this many bytes.
+inline constexpr std::size_t kChargedMessageBytes = 400;
 
 template <class Value>
 void store_value(std::byte* destination, const Value& value) {

@@ -24,8 +24,8 @@ std::span<const int> list_server_cpus(const ServerOptions& options, const Server
 
 }  // namespace
 
-LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
-                     const ShardAssignment& assignment, ReplicaHost& host)
+LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
+                     const ReplicaOptions& options, const ShardAssignment& assignment, ReplicaHost& host)
     : options_(options),
       address_(assignment.address),
       service_(options.server.service_name),
@@ -35,7 +35,7 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
       endpoint_(host.get_log_endpoint()),
       mailbox_(host.get_mailbox()),
       log_port_{host.draw_integer(), endpoint_.get_local_address().port},
-      state_(state_machine, statistics_),
+      state_(state_machine, methods, statistics_),
       snapshots_{
           state_,
           statistics_,
@@ -67,7 +67,9 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
       pipeline_(endpoint_, *consensus_, state_, checksums_, serving_, gather_signal_, statistics_),
       expiry_(options.resolution_timeout, options.election_timeout),
       probe_(*consensus_, peers_, options.election_timeout),
-      monitor_(assignment.address, *consensus_, checksums_, serving_, peers_, make_warning_callback()),
+      releases_(consensus_->get_status().self.id, methods),
+      monitor_(assignment.address, *consensus_, checksums_, serving_, peers_, releases_,
+               make_warning_callback()),
       shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,
                  endpoint_, mailbox_),
       publisher_(assignment.address, shard_index_, *consensus_, serving_, statistics_) {

@@ -30,8 +30,8 @@ class LogThread final : private ConsensusHost {
  public:
   /// The references outlive this object, and the host's log thread stops before its destruction. Throws
   /// Error.
-  LogThread(StateMachine& state_machine, const ReplicaOptions& options, const ShardAssignment& assignment,
-            ReplicaHost& host);
+  LogThread(StateMachine& state_machine, const MethodRegistry& methods, const ReplicaOptions& options,
+            const ShardAssignment& assignment, ReplicaHost& host);
   ~LogThread() override;
 
   void start();
@@ -142,6 +142,7 @@ class LogThread final : private ConsensusHost {
   CommandPipeline pipeline_;
   ConnectionExpiry expiry_;
   BusyPrimaryProbe probe_;
+  PeerReleases releases_;
   PeerMonitor monitor_;
   ShardMapService shard_map_;
   StatusPublisher publisher_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "crpc/replication/replicated_method.h"
@@ -8,6 +9,9 @@
 namespace crpc::replication::detail {
 
 struct ReplicatedMethod {
+  ReplicatedMethod(MethodId method, PrepareCallback prepare_callback, RespondCallback respond_callback)
+      : id(method), prepare(std::move(prepare_callback)), respond(std::move(respond_callback)) {}
+
   /// Answers `call` with the outcome of the operation that had `input`.
   void answer_call(ServerCall& call, ByteView input, const Result& result) const {
     if (result.kind != ResultKind::kSuccess) [[unlikely]]
@@ -20,7 +24,12 @@ struct ReplicatedMethod {
   MethodId id = 0;
   PrepareCallback prepare;
   RespondCallback respond;
+  /// Another member has not registered the method, and would stop at its command. The log thread sets it.
+  mutable std::atomic<bool> is_unknown_to_peer{false};
 };
+
+inline constexpr std::string_view kUnknownToPeerMessage =
+    "another replica of the shard has not registered the method of this command";
 
 /// It is constant once the replica has started, and all threads read it.
 using MethodRegistry = std::map<MethodId, std::unique_ptr<ReplicatedMethod>>;

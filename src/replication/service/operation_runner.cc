@@ -5,6 +5,7 @@
 #include <new>
 
 #include "util/exception_text.h"
+#include "wire/error_message.h"
 
 namespace crpc::replication {
 
@@ -17,20 +18,33 @@ void Operation::decline(std::string_view message, std::uint32_t error_code) {
 
 namespace detail {
 
+static_assert(kChargedMessageBytes == crpc::detail::kMaxErrorMessageBytes);
+
 void throw_decoding_error(std::size_t input_bytes) {
   throw Error(
       fmt::format("a message of {} bytes does not parse as the type that it is decoded to", input_bytes));
 }
 
+void throw_result_size_error(std::size_t result_bytes) {
+  throw Error(fmt::format("the result has {} bytes, but must be below 1 GiB", result_bytes));
+}
+
+OperationRunner::OperationRunner(StateMachine& state_machine, const MethodRegistry& methods,
+                                 ReplicaStatistics& statistics)
+    : state_machine_(state_machine), methods_(methods), statistics_(statistics) {}
+
 void OperationRunner::record_exception(const char* function_name) {
-  operation_.decline(fmt::format("{} threw: {}", function_name, crpc::detail::describe_current_exception()));
+  const std::string message =
+      fmt::format("{} threw: {}", function_name, crpc::detail::describe_current_exception());
+  operation_.decline(
+      std::string_view(message).substr(0, ResultHeader::kMaxPayloadBytes - sizeof(std::uint32_t)));
   operation_.kind_ = ResultKind::kAbort;
   ++statistics_.operations_aborted;
 }
 
-template <class Function>
-inline void OperationRunner::run_operation(const OperationReader& reader, const char* function_name,
-                                           Function function) {
+template <bool kIsCommand>
+inline void OperationRunner::run_operation(const OperationReader& reader) {
+  constexpr const char* kFunctionName = kIsCommand ? "apply_command" : "run_query";
   ByteBuffer& results = *operation_.output_;
   results.append_space(sizeof(ResultHeader));
   const std::size_t offset = results.size();
@@ -39,45 +53,87 @@ inline void OperationRunner::run_operation(const OperationReader& reader, const 
   operation_.method_ = reader.method;
   operation_.input_ = reader.input;
   try {
-    function(operation_);
+    if constexpr (kIsCommand) {
+      state_machine_.apply_command(operation_);
+    } else {
+      state_machine_.run_query(operation_);
+    }
     if (results.size() - offset > ResultHeader::kMaxPayloadBytes) [[unlikely]]
-      throw Error(fmt::format("the result has {} bytes, but must be below 1 GiB", results.size() - offset));
+      throw_result_size_error(results.size() - offset);
   } catch (const std::bad_alloc&) {
-    throw;  // Another replica may have the memory, so this is no result.
+    if constexpr (kIsCommand) throw;  // Another replica may have the memory, so this is no result.
+    record_exception(kFunctionName);
   } catch (...) {
-    record_exception(function_name);
+    record_exception(kFunctionName);
   }
   store_value(results.data() + offset - sizeof(ResultHeader),
               ResultHeader::make(operation_.kind_, results.size() - offset));
 }
 
-std::uint64_t OperationRunner::apply_commands(ByteView operations, LogTime time, ByteBuffer& results,
-                                              ResultChecksum& checksum) {
-  operation_.output_ = &results;
-  operation_.time_ = time;
-  std::uint64_t command_count = 0;
-  OperationReader reader(operations);
-  for (; reader.read_operation(); ++command_count) {
-    run_operation(reader, "apply_command",
-                  [this](Operation& command) { state_machine_.apply_command(command); });
-    if (operation_.kind_ == ResultKind::kSuccess) [[likely]]
-      continue;
-    checksum.consume_results(results, operation_.result_offset_ - sizeof(ResultHeader));
-    checksum.value = extend_checksum(checksum.value, std::as_bytes(std::span(&operation_.kind_, 1)));
-    checksum.value = extend_checksum(
-        checksum.value, results.get_view().subspan(operation_.result_offset_, sizeof(std::uint32_t)));
+void OperationRunner::check_registration(MethodId method) {
+  if (!methods_.contains(method)) {
+    throw Error(fmt::format(
+        "the log has a command of method {0} ({0:#x}), which this replica has not registered: run a release "
+        "of the application that has it",
+        method));
   }
-  statistics_.commands_applied += command_count;
-  return std::uint64_t{reader.sequence_offset} + 1;
+  registered_methods_[method % registered_methods_.size()] = method;
 }
 
-void OperationRunner::run_queries(ByteView operations, LogTime time, ByteBuffer& results) {
+std::int64_t OperationRunner::finish_failure(const RunRules& rules, ResultChecksum& checksum) {
+  ByteBuffer& results = *operation_.output_;
+  const std::size_t offset = operation_.result_offset_;
+  const std::size_t message_offset = offset + sizeof(std::uint32_t);
+  if (rules.limits_messages) {
+    const ByteView message = results.get_view().subspan(message_offset);
+    results.truncate(message_offset + crpc::detail::cut_error_message(message).size());
+    store_value(results.data() + offset - sizeof(ResultHeader),
+                ResultHeader::make(operation_.kind_, results.size() - offset));
+  }
+  checksum.consume_results(results, offset - sizeof(ResultHeader));
+  checksum.value = extend_checksum(checksum.value, std::as_bytes(std::span(&operation_.kind_, 1)));
+  checksum.value = extend_checksum(checksum.value, results.get_view().subspan(offset, sizeof(std::uint32_t)));
+  return static_cast<std::int64_t>(message_offset + kChargedMessageBytes - results.size());
+}
+
+AppliedRun OperationRunner::apply_commands(ByteView operations, const RunRules& rules, ByteBuffer& results,
+                                           ResultChecksum& checksum) {
+  operation_.output_ = &results;
+  operation_.time_ = rules.time;
+  operation_.max_result_bytes_ = rules.max_result_bytes;
+  AppliedRun run;
+  std::uint64_t command_count = 0;
+  std::int64_t surcharge = -static_cast<std::int64_t>(results.size());
+  OperationReader reader(operations);
+  for (; static_cast<std::int64_t>(run.operation_bytes + results.size()) + surcharge <= rules.room_bytes &&
+         reader.read_operation();
+       ++command_count) {
+    if (registered_methods_[reader.method % registered_methods_.size()] != reader.method &&
+        rules.requires_registration) [[unlikely]]
+      check_registration(reader.method);
+    run_operation<true>(reader);
+    run.operation_bytes =
+        static_cast<std::size_t>(reader.input.data() + reader.input.size() - operations.data());
+    if (operation_.kind_ == ResultKind::kSuccess) [[likely]]
+      continue;
+    run.has_failure = true;
+    surcharge += finish_failure(rules, checksum);
+  }
+  statistics_.commands_applied += command_count;
+  run.sequence_count += reader.sequence_offset;
+  return run;
+}
+
+bool OperationRunner::run_queries(ByteView operations, LogTime time, ByteBuffer& results) {
   operation_.output_ = &results;
   operation_.time_ = time;
+  operation_.max_result_bytes_ = ResultHeader::kMaxPayloadBytes;
+  operation_.was_time_read_ = false;
   std::uint64_t query_count = 0;
   for (OperationReader reader(operations); reader.read_operation(); ++query_count)
-    run_operation(reader, "run_query", [this](Operation& query) { state_machine_.run_query(query); });
+    run_operation<false>(reader);
   statistics_.queries_run += query_count;
+  return operation_.was_time_read_;
 }
 
 void OperationRunner::prefetch_operations(ByteView operations) const {

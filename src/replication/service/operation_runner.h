@@ -2,7 +2,7 @@
 
 #include "crpc/replication/replica_status.h"
 #include "replication/service/checksum.h"
-#include "replication/service/entry_format.h"
+#include "replication/service/method_registry.h"
 
 namespace crpc::replication::detail {
 
@@ -19,29 +19,55 @@ struct ResultChecksum {
   std::size_t offset = 0;
 };
 
+/// What the log says about a run of commands.
+struct RunRules {
+  LogTime time;
+  /// A command is applied only if the earlier ones of the run and their results have at most this many bytes.
+  /// Each error message counts as kChargedMessageBytes.
+  std::int64_t room_bytes = INT64_MAX;
+  std::size_t max_result_bytes = SIZE_MAX;
+  /// Cuts error messages to kChargedMessageBytes.
+  bool limits_messages = false;
+  bool requires_registration = true;
+};
+
+/// The commands of a run that were applied, which are its first ones.
+struct AppliedRun {
+  std::size_t operation_bytes = 0;
+  /// The number of sequences that they span.
+  std::uint64_t sequence_count = 1;
+  bool has_failure = false;
+};
+
 /// The only code that calls a StateMachine's operations. It appends one result per operation, and turns an
-/// exception other than std::bad_alloc into a result.
+/// exception into a result, except for std::bad_alloc of a command.
 class OperationRunner {
  public:
-  OperationRunner(StateMachine& state_machine, ReplicaStatistics& statistics)
-      : state_machine_(state_machine), statistics_(statistics) {}
+  OperationRunner(StateMachine& state_machine, const MethodRegistry& methods, ReplicaStatistics& statistics);
 
-  /// Omits error messages from `checksum`, because they may differ between two builds. Returns the number of
-  /// sequences that `operations` span.
-  std::uint64_t apply_commands(ByteView operations, LogTime time, ByteBuffer& results,
-                               ResultChecksum& checksum);
-  void run_queries(ByteView operations, LogTime time, ByteBuffer& results);
+  /// Omits error messages from `checksum`, because they may differ between two builds. Throws Error at a
+  /// command whose method has to be registered and is not.
+  AppliedRun apply_commands(ByteView operations, const RunRules& rules, ByteBuffer& results,
+                            ResultChecksum& checksum);
+  /// Returns true if one of them has read `time`.
+  bool run_queries(ByteView operations, LogTime time, ByteBuffer& results);
   void prefetch_operations(ByteView operations) const;
 
  private:
   /// Leaves the result's kind and offset in `operation_`.
-  template <class Function>
-  void run_operation(const OperationReader& reader, const char* function_name, Function function);
+  template <bool kIsCommand>
+  void run_operation(const OperationReader& reader);
+  void check_registration(MethodId method);
+  /// Follows run_operation. Returns what the result counts beyond its size.
+  std::int64_t finish_failure(const RunRules& rules, ResultChecksum& checksum);
   void record_exception(const char* function_name);
 
   StateMachine& state_machine_;
+  const MethodRegistry& methods_;
   ReplicaStatistics& statistics_;
   Operation operation_;
+  /// A direct-mapped cache of the keys of `methods_`. An unused element has the id of another element.
+  std::array<MethodId, 64> registered_methods_{1};
 };
 
 }  // namespace crpc::replication::detail

@@ -7,14 +7,18 @@
 namespace crpc::replication::detail {
 
 static auto tie_fields(FieldOrder, ChecksumMark& value) { return std::tie(value.index, value.checksum); }
+static auto tie_fields(FieldOrder, ReleaseProfile& value) {
+  return std::tie(value.member_id, value.max_entry_version, value.methods);
+}
 static auto tie_fields(FieldOrder, PeerReport& value) {
-  return std::tie(value.epoch, value.cut_off_client_count, value.marks);
+  return std::tie(value.epoch, value.cut_off_client_count, value.marks, value.profile);
 }
 
 void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_count) const {
+  PeerReport report;
   // After an operator's recovery, any other process may have other entries at the same indices.
-  if (!consensus_.is_ready()) return call.refuse("the replica is not a current member");
-  const PeerReport report{consensus_.get_epoch(), cut_off_client_count, history_.get_marks()};
+  if (consensus_.is_ready()) report = {consensus_.get_epoch(), cut_off_client_count, history_.list_marks()};
+  report.profile = releases_.make_own_profile();
   MessageWriter counter(nullptr);
   counter.write_field(report);
   call.respond_in_place(counter.get_size(), [&](std::span<std::byte> output) {
@@ -23,25 +27,43 @@ void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_
 }
 
 void PeerMonitor::poll(TimePoint now) {
-  if (reports_.size() == kReplicaCount - 1 && !std::exchange(are_checksums_compared_, true))
-    compare_checksums();
-  if (now < next_round_time_) return;
-  next_round_time_ = now + std::chrono::seconds(1);
-  compare_client_counts();
-  reports_.clear();
-  are_checksums_compared_ = false;
-  if (consensus_.is_ready() && consensus_.get_record() != nullptr) request_reports();
+  if (std::exchange(has_new_report_, false) && reports_.size() == kReplicaCount - 1) compare_checksums();
+  const bool is_ready = consensus_.is_ready();
+  const bool has_become_ready = is_ready && !std::exchange(was_ever_ready_, true);
+  const bool is_round_due = now >= next_round_time_;
+  if (is_round_due) {
+    next_round_time_ = now + std::chrono::seconds(1);
+    compare_with_primary();
+    compare_client_counts();
+    reports_.clear();
+    releases_.start_round();
+  }
+  if (update_members() || has_become_ready || (is_round_due && is_ready)) request_reports();
+}
+
+bool PeerMonitor::update_members() {
+  const ShardRecord* record = consensus_.get_record();
+  if (record == nullptr || record->members == members_) return false;
+  members_ = record->members;
+  std::vector<Member> others;
+  std::ranges::copy_if(members_, std::back_inserter(others),
+                       [this](const Member& member) { return member.id != 0 && member.address != address_; });
+  releases_.set_members(std::move(others));
+  return true;
 }
 
 void PeerMonitor::request_reports() {
-  for (const Member& member : consensus_.get_record()->members) {
-    if (member.id == 0 || member.address == address_) continue;
+  for (const Member& member : releases_.get_members()) {
     peers_.send_request(member.address, Lane::kControl, kGetPeerReportMethod, {},
                         [this, address = member.address](const CallResult& result) {
                           MessageReader reader(result.response());
                           PeerReport report;
                           reader.read_field(report);
-                          if (!reader.is_truncated()) reports_[address] = std::move(report);
+                          if (reader.is_truncated()) return;
+                          if (report.profile) releases_.record_profile(address, std::move(*report.profile));
+                          if (report.epoch == 0) return;
+                          reports_[address] = std::move(report);
+                          has_new_report_ = true;
                         });
   }
 }
@@ -50,7 +72,7 @@ void PeerMonitor::compare_checksums() const {
   const auto& [first_address, first] = *reports_.begin();
   const auto& [second_address, second] = *reports_.rbegin();
   if (!consensus_.is_ready() || first.epoch != consensus_.get_epoch() || second.epoch != first.epoch) return;
-  for (const ChecksumMark& mark : history_.get_marks()) {
+  for (const ChecksumMark& mark : history_.list_marks()) {
     const std::uint64_t first_checksum = find_checksum(first.marks, mark.index).value_or(mark.checksum);
     const std::uint64_t second_checksum = find_checksum(second.marks, mark.index).value_or(mark.checksum);
     if (first_checksum == mark.checksum || second_checksum == mark.checksum) continue;
@@ -62,6 +84,33 @@ void PeerMonitor::compare_checksums() const {
                     mark.index, mark.checksum, first_checksum, first_address.to_string(), second_checksum,
                     second_address.to_string()));
   }
+}
+
+void PeerMonitor::compare_with_primary() {
+  constexpr int kMaxUndecidedRounds = 2;
+  const int round_count = std::exchange(undecided_round_count_, 0) + 1;
+  const auto primary = reports_.find(consensus_.get_primary().value_or(address_));
+  if (!consensus_.is_ready() || primary == reports_.end() || primary->second.epoch != consensus_.get_epoch())
+    return;
+  std::optional<ChecksumMark> differing_mark;
+  for (const ChecksumMark& mark : history_.list_marks()) {
+    if (find_checksum(primary->second.marks, mark.index).value_or(mark.checksum) == mark.checksum) continue;
+    for (const auto& [address, report] : reports_) {
+      if (report.epoch == primary->second.epoch && find_checksum(report.marks, mark.index) == mark.checksum)
+        return;
+    }
+    differing_mark = differing_mark.value_or(mark);
+  }
+  if (!differing_mark) return;
+  undecided_round_count_ = round_count;
+  if (round_count < kMaxUndecidedRounds) return;
+  throw Error(fmt::format(
+      "the results of its commands up to entry {} have the checksum {:016x}, but {:016x} at the primary {}, "
+      "and "
+      "the third replica confirms neither: apply_command is not deterministic, or a snapshot omits part of "
+      "the state",
+      differing_mark->index, differing_mark->checksum,
+      find_checksum(primary->second.marks, differing_mark->index).value_or(0), primary->first.to_string()));
 }
 
 void PeerMonitor::compare_client_counts() {

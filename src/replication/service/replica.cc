@@ -87,7 +87,7 @@ void report_command_outcome(const detail::CallBatch& batch, const detail::Servin
 
 ByteBuffer encode_own_command(MethodId method, ByteView input) {
   ByteBuffer body;
-  body.append_value(detail::RunHeader{});
+  body.append_value(detail::kUnregisteredRun);
   body.append_value(detail::OperationHeader{static_cast<std::uint32_t>(input.size()), 0, 1});
   body.append_value(std::uint64_t{method});
   body.append_bytes(input);
@@ -108,7 +108,7 @@ struct Replica::State {
         assignment(find_assignment(options, host)) {
     host.open_endpoints(options, assignment.record);
     mailbox = host.get_mailbox();
-    log_thread.emplace(state_machine, options, assignment, host);
+    log_thread.emplace(state_machine, methods, options, assignment, host);
     reserved_methods.emplace(options, *log_thread, mailbox);
     reserved_methods->register_log_port(host.get_log_endpoint());
     host.get_server().run_on_endpoints([this](Endpoint& endpoint, std::size_t) {
@@ -191,8 +191,7 @@ void Replica::register_query(MethodId method, const ReplicatedMethodOptions& opt
 void Replica::register_method(MethodId method, PrepareCallback prepare,
                               const ReplicatedMethodOptions& options) {
   if (!prepare) throw Error(fmt::format("the Prepare callback of method {} is empty", method));
-  auto replicated = std::make_unique<detail::ReplicatedMethod>(
-      detail::ReplicatedMethod{method, std::move(prepare), options.respond});
+  auto replicated = std::make_unique<detail::ReplicatedMethod>(method, std::move(prepare), options.respond);
   get_server().register_method(method,
                                [&replicated = *replicated](ServerCall call) {
                                  detail::CallQueue::get_queue(call).submit_operation(call, replicated);
@@ -263,8 +262,17 @@ void Replica::submit_command(MethodId method, ByteView input, OnceCallback<const
   if (input.size() > max_bytes)
     throw Error(fmt::format("the command has {} bytes, but the limit is {}", input.size(), max_bytes));
   detail::LogThread& log_thread = *state_->log_thread;
-  const bool is_posted = state_->mailbox->post_task(
-      [&log_thread, function, record = encode_own_command(method, input)]() mutable {
+  const bool is_posted =
+      state_->mailbox->post_task([&log_thread, &methods = state_->methods, method, function,
+                                  record = encode_own_command(method, input)]() mutable {
+        if (const auto entry = methods.find(method); entry != methods.end()) {
+          if (entry->second->is_unknown_to_peer) {
+            return log_thread.run_callback([&] {
+              function(make_refusal(Status::kUnavailable, std::string(detail::kUnknownToPeerMessage)));
+            });
+          }
+          detail::store_value(record.data() + sizeof(detail::RecordHeader), detail::kRegisteredRun);
+        }
         log_thread.submit_records(std::move(record), [&log_thread, function](const detail::CallBatch& batch) {
           log_thread.run_callback(
               [&] { report_command_outcome(batch, log_thread.get_serving_state(), function); });

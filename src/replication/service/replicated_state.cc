@@ -16,9 +16,10 @@ constexpr std::ptrdiff_t kPrefetchDistanceBytes = 512;
 /// cache one after another, so its bytes are prefetched first.
 constexpr std::size_t kMinPrefetchedRecordBytes = 1024;
 constexpr std::size_t kMaxPrefetchedRecordBytes = std::size_t{32} << 10;
+constexpr std::size_t kMaxScratchBytes = std::size_t{64} << 10;
 
-void reject_commands(ByteView operations, std::uint32_t error_code, std::string_view message,
-                     ByteBuffer& results) {
+void reject_operations(ByteView operations, std::uint32_t error_code, std::string_view message,
+                       ByteBuffer& results) {
   for (OperationReader reader(operations); reader.read_operation();)
     append_failure(results, ResultKind::kRejection, error_code, message);
 }
@@ -28,79 +29,142 @@ void reject_commands(ByteView operations, std::uint32_t error_code, std::string_
 ByteView ReplicatedState::begin_entry(ByteView entry) {
   FieldReader fields(entry);
   const auto header = fields.read_value<EntryHeader>();
-  if (header.version != kEntryVersion) {
-    throw Error(fmt::format("a log entry has format version {}, but this release reads only version {}",
-                            header.version, kEntryVersion));
+  if (header.version < kFirstEntryVersion || header.version > kMaxEntryVersion) {
+    throw Error(
+        fmt::format("a log entry has format version {}, but this release reads only versions {} to {}",
+                    header.version, kFirstEntryVersion, kMaxEntryVersion));
   }
+  entry_version_ = std::max(entry_version_, header.version);
   time_ = std::max(time_, LogTime(Duration(header.time_ns)));
   upcoming_records_ = fields;
   return fields.get_remaining_bytes();
 }
 
-void ReplicatedState::apply_records(ByteView records, ByteBuffer& results) {
-  checksum_.offset = results.size();
-  for (FieldReader fields(records); !fields.is_finished();) {
-    const auto header = fields.read_value<RecordHeader>();
-    const ByteView body = fields.read_bytes(header.body_bytes);
-    prefetch_records(body.data() + body.size());
-    const std::size_t offset = results.size();
-    if (!apply_record(header, FieldReader(body), results)) [[unlikely]]
-      checksum_.consume_results(results, offset);
-  }
-  checksum_.consume_results(results, results.size());
-}
-
-inline bool ReplicatedState::apply_record(const RecordHeader& header, FieldReader body, ByteBuffer& results) {
+[[gnu::always_inline]] inline void ReplicatedState::apply_record(FieldReader& records, ByteBuffer& results) {
+  const auto header = records.read_value<RecordHeader>();
+  FieldReader body(records.read_bytes(header.body_bytes));
+  prefetch_records(records.get_remaining_bytes().data());
+  const std::size_t offset = results.size();
   switch (header.kind) {
     case RecordKind::kCalls:
       return apply_calls(header.handle, body, results);
     case RecordKind::kOpen:
       open_connection(body, results);
-      return false;
+      return checksum_.consume_results(results, offset);
     case RecordKind::kResolve:
       resolve_calls(header.handle, body, results);
-      return false;
+      return checksum_.consume_results(results, offset);
     case RecordKind::kRelease:
     case RecordKind::kExpire:
       if (header.kind == RecordKind::kExpire || authenticate_connection(header.handle, body) != nullptr)
         remove_connection(header.handle);
       append_result(results, {ResultKind::kSuccess, {}});
-      return false;
+      return checksum_.consume_results(results, offset);
   }
   throw Error(fmt::format("a log entry has a record of the unknown kind {}",
                           static_cast<std::uint32_t>(header.kind)));
 }
 
-bool ReplicatedState::apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results) {
-  const auto run = body.read_value<RunHeader>();
-  const ByteView operations = body.get_remaining_bytes();
-  if (handle == kNoConnection) {
-    runner_.apply_commands(operations, time_, results, checksum_);
-    return true;
+void ReplicatedState::apply_records(ByteView records, ByteBuffer& results) {
+  checksum_.offset = results.size();
+  for (FieldReader fields(records); !fields.is_finished();) apply_record(fields, results);
+  checksum_.consume_results(results, results.size());
+}
+
+void ReplicatedState::apply_records_without_results(ByteView records, ByteBuffer& scratch) {
+  for (FieldReader fields(records); !fields.is_finished();) {
+    scratch.truncate(0);
+    checksum_.offset = 0;
+    while (!fields.is_finished() && scratch.size() < kMaxScratchBytes) apply_record(fields, scratch);
+    checksum_.consume_results(scratch, scratch.size());
   }
-  Connection* connection = find_connection(handle);
-  if (connection == nullptr || connection->is_fenced) [[unlikely]] {
-    reject_commands(operations, kNotServingErrorCode, "the connection was resolved or has expired", results);
+}
+
+bool ReplicatedState::run_queries(ByteView operations, LogTime time, ByteBuffer& results) {
+  const std::size_t offset = results.size();
+  try {
+    return runner_.run_queries(operations, std::max(time, time_), results);
+  } catch (const std::bad_alloc&) {  // Earlier results have left no memory for a header or an error message.
+    results.truncate(offset);
+    reject_operations(operations, 0, "the primary has no memory for the results of the queries", results);
     return false;
   }
-  CompletionRecords& records = connection->records;
+}
+
+inline void ReplicatedState::subtract_sizes(const CompletionRecords& records) {
   record_bytes_ -= records.get_size();
+  charged_bytes_ -= records.get_charged_size();
+}
+
+inline void ReplicatedState::add_sizes(const CompletionRecords& records) {
+  record_bytes_ += records.get_size();
+  charged_bytes_ += records.get_charged_size();
+}
+
+// `records` are not included in the totals.
+inline std::int64_t ReplicatedState::compute_room(const CompletionRecords& records) const {
+  // Version 1 admits or rejects a whole run, by its connection's real size.
+  if (entry_version_ == kFirstEntryVersion) [[unlikely]] {
+    const bool has_room =
+        records.get_size() <= kMinRecordBytes || record_bytes_ + records.get_size() <= kMaxRecordBytes;
+    return has_room ? INT64_MAX : -1;
+  }
+  const auto subtract = [](std::size_t limit, std::size_t size) {
+    return static_cast<std::int64_t>(limit - size);
+  };
+  const std::size_t total_bytes = charged_bytes_ + records.get_charged_size();
+  return std::max(subtract(kSharedRecordBytes, total_bytes),
+                  std::min(subtract(kMinRecordBytes, records.get_charged_size()),
+                           subtract(kMaxRecordBytes, total_bytes)));
+}
+
+void ReplicatedState::reject_commands(ByteView operations, std::uint32_t error_code, std::string_view message,
+                                      ByteBuffer& results) {
+  const std::size_t offset = results.size();
+  reject_operations(operations, error_code, message, results);
+  checksum_.consume_results(results, offset);
+}
+
+void ReplicatedState::apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results) {
+  const auto run = body.read_value<RunHeader>();
+  const ByteView operations = body.get_remaining_bytes();
+  const bool has_limits = entry_version_ > kFirstEntryVersion;
+  RunRules rules{.time = time_, .max_result_bytes = has_limits ? ResultHeader::kMaxPayloadBytes : SIZE_MAX};
+  if (handle == kNoConnection) {
+    if (has_limits) rules.room_bytes = kSharedRecordBytes;
+    rules.requires_registration = run.first_sequence != kUnregisteredRun.first_sequence;
+    const AppliedRun applied = runner_.apply_commands(operations, rules, results, checksum_);
+    if (applied.operation_bytes < operations.size()) [[unlikely]] {
+      reject_commands(
+          operations.subspan(applied.operation_bytes), 0,
+          fmt::format("the results of the preceding commands have over {} bytes", kSharedRecordBytes),
+          results);
+    }
+    return;
+  }
+  Connection* connection = find_connection(handle);
+  if (connection == nullptr || connection->is_fenced) [[unlikely]]
+    return reject_commands(operations, kNotServingErrorCode, "the connection was resolved or has expired",
+                           results);
+  CompletionRecords& records = connection->records;
+  subtract_sizes(records);
   records.acknowledge_calls(run.acknowledged_sequence);
-  const bool has_room =
-      records.get_size() <= kMinRecordBytes || record_bytes_ + records.get_size() <= kSharedRecordBytes;
-  if (has_room) [[likely]] {
-    const std::size_t offset = results.size();
-    const std::uint64_t sequence_count = runner_.apply_commands(operations, time_, results, checksum_);
-    records.store_run(run.first_sequence, sequence_count, operations, results.get_view().subspan(offset));
-  } else {
-    reject_commands(operations, 0,
+  rules.room_bytes = compute_room(records);
+  rules.limits_messages = has_limits;
+  const std::size_t offset = results.size();
+  const AppliedRun applied = runner_.apply_commands(operations, rules, results, checksum_);
+  if (applied.operation_bytes > 0) [[likely]] {
+    records.store_run(run.first_sequence, applied.sequence_count, operations.first(applied.operation_bytes),
+                      results.get_view().subspan(offset), applied.has_failure);
+  }
+  add_sizes(records);
+  if (applied.operation_bytes < operations.size()) [[unlikely]] {
+    reject_commands(operations.subspan(applied.operation_bytes), 0,
                     fmt::format("the connection has {} bytes of unacknowledged commands and results, and all "
-                                "connections together have over {}",
-                                records.get_size(), kSharedRecordBytes),
+                                "connections together have {}, of at most {}",
+                                records.get_charged_size(), charged_bytes_, kMaxRecordBytes),
                     results);
   }
-  record_bytes_ += records.get_size();
-  return has_room;
 }
 
 void ReplicatedState::open_connection(FieldReader body, ByteBuffer& results) {
@@ -124,7 +188,7 @@ void ReplicatedState::resolve_calls(ConnectionHandle handle, FieldReader body, B
 
 void ReplicatedState::remove_connection(ConnectionHandle handle) {
   connection_cache_[handle % connection_cache_.size()] = {};
-  if (const auto node = connections_.extract(handle)) record_bytes_ -= node.mapped().records.get_size();
+  if (const auto node = connections_.extract(handle)) subtract_sizes(node.mapped().records);
 }
 
 ReplicatedState::Connection* ReplicatedState::find_connection(ConnectionHandle handle) {
@@ -185,19 +249,20 @@ void ReplicatedState::write_snapshot(SnapshotWriter& writer) const {
   state_machine_.write_snapshot(writer);
 }
 
-void ReplicatedState::read_snapshot(SnapshotReader& reader) {
+void ReplicatedState::read_snapshot(SnapshotReader& reader, std::uint64_t entry_version) {
+  entry_version_ = entry_version;
   time_ = LogTime(Duration(reader.read_message<std::int64_t>()));
   checksum_.value = reader.read_message<std::uint64_t>();
   last_handle_ = reader.read_message<ConnectionHandle>();
   connection_cache_ = {};
   connections_.clear();
-  record_bytes_ = 0;
+  record_bytes_ = charged_bytes_ = 0;
   for (auto count = reader.read_message<std::uint64_t>(); count > 0; --count) {
     Connection& connection = connections_[reader.read_message<ConnectionHandle>()];
     reader.read_bytes(connection.digest);
     connection.is_fenced = reader.read_message<std::uint8_t>() != 0;
     connection.records.read_snapshot(reader);
-    record_bytes_ += connection.records.get_size();
+    add_sizes(connection.records);
   }
   state_machine_.read_snapshot(reader);
 }

@@ -13,28 +13,33 @@ namespace crpc::replication::detail {
 /// entries.
 class ReplicatedState {
  public:
-  /// Beyond this many bytes of completion records, a connection that has over kMinRecordBytes gets its
-  /// commands rejected until its client acknowledges. Apply depends on both values, so they are part of
-  /// kEntryVersion.
-  static constexpr std::size_t kSharedRecordBytes = std::size_t{256} << 20;
+  /// Every command is rejected while the completion records have over kMaxRecordBytes, and that of a
+  /// connection with over kMinRecordBytes while they have over kSharedRecordBytes. Apply depends on these
+  /// values, so they are part of kMaxEntryVersion.
+  static constexpr std::size_t kMaxRecordBytes = std::size_t{256} << 20;
+  static constexpr std::size_t kSharedRecordBytes = std::size_t{192} << 20;
   static constexpr std::size_t kMinRecordBytes = std::size_t{64} << 10;
 
-  ReplicatedState(StateMachine& state_machine, ReplicaStatistics& statistics)
-      : state_machine_(state_machine), runner_(state_machine, statistics) {}
+  ReplicatedState(StateMachine& state_machine, const MethodRegistry& methods, ReplicaStatistics& statistics)
+      : state_machine_(state_machine), runner_(state_machine, methods, statistics) {}
 
   /// Takes the time of `entry`, and returns its records. Throws Error if it has an unknown version.
   ByteView begin_entry(ByteView entry);
   /// Applies the next `records` of that entry, and prefetches for the following ones. Appends the results.
-  /// Throws std::bad_alloc, and Error for a malformed record; the state is then invalid.
+  /// Throws std::bad_alloc, and Error for a malformed record or an unregistered method; the state is then
+  /// invalid.
   void apply_records(ByteView records, ByteBuffer& results);
-  void run_queries(ByteView operations, LogTime time, ByteBuffer& results) {
-    runner_.run_queries(operations, std::max(time, time_), results);
-  }
+  /// The same for results that nobody reads. `scratch` holds only some of them at a time.
+  void apply_records_without_results(ByteView records, ByteBuffer& scratch);
+  /// Returns true if one of them has read its time, which is the later of `time` and get_time().
+  bool run_queries(ByteView operations, LogTime time, ByteBuffer& results);
   void prefetch_queries(ByteView operations) const { runner_.prefetch_operations(operations); }
 
   void write_snapshot(SnapshotWriter& writer) const;
-  void read_snapshot(SnapshotReader& reader);
+  void read_snapshot(SnapshotReader& reader, std::uint64_t entry_version);
 
+  /// The highest version of an entry so far, whose rules apply.
+  std::uint64_t get_entry_version() const { return entry_version_; }
   LogTime get_time() const { return time_; }
   std::uint64_t get_checksum() const { return checksum_.value; }
   std::size_t get_record_bytes() const { return record_bytes_; }
@@ -58,10 +63,16 @@ class ReplicatedState {
 
   /// Prefetches for the entry's records that start before a fixed distance after `position`.
   void prefetch_records(const std::byte* position);
-  /// Returns whether the results are those of the state machine, which the checksum covers.
-  bool apply_record(const RecordHeader& header, FieldReader body, ByteBuffer& results);
-  /// Returns false if it has rejected the commands.
-  bool apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results);
+  /// Applies the first of `records`. The checksum covers only the results of the state machine.
+  void apply_record(FieldReader& records, ByteBuffer& results);
+  void apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results);
+  /// Returns RunRules::room_bytes.
+  std::int64_t compute_room(const CompletionRecords& records) const;
+  void reject_commands(ByteView operations, std::uint32_t error_code, std::string_view message,
+                       ByteBuffer& results);
+  /// These two enclose each change of `records`.
+  void subtract_sizes(const CompletionRecords& records);
+  void add_sizes(const CompletionRecords& records);
   void open_connection(FieldReader body, ByteBuffer& results);
   void resolve_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results);
   void remove_connection(ConnectionHandle handle);
@@ -73,6 +84,7 @@ class ReplicatedState {
   OperationRunner runner_;
   /// The records of the current entry that prefetch_records has not seen.
   FieldReader upcoming_records_{{}};
+  std::uint64_t entry_version_ = kFirstEntryVersion;
   LogTime time_{};
   ResultChecksum checksum_;
   ConnectionHandle last_handle_ = kNoConnection;
@@ -80,6 +92,8 @@ class ReplicatedState {
   /// A direct-mapped cache of `connections_`, whose lookup costs a division and two cache misses.
   std::array<CacheEntry, 2048> connection_cache_{};
   std::size_t record_bytes_ = 0;
+  /// The sum of CompletionRecords::get_charged_size.
+  std::size_t charged_bytes_ = 0;
 };
 
 }  // namespace crpc::replication::detail

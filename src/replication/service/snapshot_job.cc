@@ -34,7 +34,8 @@ constexpr std::size_t kChunkDataBytes = kMaxSnapshotChunkBytes - kChunkHeaderByt
 
 struct SnapshotHeader {
   std::uint64_t magic = 0x70616e7363707263;  // "crpcsnap"
-  std::uint64_t version = 1;
+  /// ReplicatedState::get_entry_version. All versions have the same layout.
+  std::uint64_t version = kFirstEntryVersion;
 };
 
 /// Runs one function over the state, which exchanges chunks with the log thread through a short queue.
@@ -147,7 +148,7 @@ class StateSource final : public SnapshotSource, private SnapshotWriter {
  private:
   void write_snapshot() {
     chunk_ = Buffer(kMaxSnapshotChunkBytes);
-    write_message(SnapshotHeader());
+    write_message(SnapshotHeader{.version = context_.state.get_entry_version()});
     context_.state.write_snapshot(*this);
     write_message(extend_checksum(checksum_, get_used_bytes()));
     send_chunk(true);
@@ -199,11 +200,11 @@ class StateSink final : public SnapshotSink, private SnapshotReader {
   void read_snapshot() {
     const auto header = read_message<SnapshotHeader>();
     if (header.magic != SnapshotHeader().magic) throw Error("it does not start with the magic number");
-    if (header.version != SnapshotHeader().version) {
-      throw Error(fmt::format("it has format version {}, but this release reads only version {}",
-                              header.version, SnapshotHeader().version));
+    if (header.version < kFirstEntryVersion || header.version > kMaxEntryVersion) {
+      throw Error(fmt::format("it has format version {}, but this release reads only versions {} to {}",
+                              header.version, kFirstEntryVersion, kMaxEntryVersion));
     }
-    context_.state.read_snapshot(*this);
+    context_.state.read_snapshot(*this, header.version);
     const std::array<std::uint64_t, 2> expected_trailer{sizeof(checksum_),
                                                         extend_checksum(checksum_, get_read_bytes())};
     std::array<std::uint64_t, 2> trailer{};

@@ -20,11 +20,15 @@ using ::testing::HasSubstr;
 
 /// A ReplicatedState with what it needs.
 struct StateHolder {
+  explicit StateHolder(std::uint64_t version = detail::kFirstEntryVersion) : entry_version(version) {
+    methods.emplace(kAppendMethod, nullptr);
+  }
+
   /// Returns the kind of each result.
   std::vector<detail::ResultKind> apply_record(RecordKind kind, detail::ConnectionHandle handle,
                                                ByteView body) {
     ByteBuffer entry;
-    entry.append_value(detail::EntryHeader{detail::kEntryVersion, 1234});
+    entry.append_value(detail::EntryHeader{entry_version, 1234});
     detail::append_record(entry, kind, handle, body);
     ByteBuffer results;
     state.apply_records(state.begin_entry(entry.get_view()), results);
@@ -71,9 +75,11 @@ struct StateHolder {
     return future.get();
   }
 
+  std::uint64_t entry_version;
+  detail::MethodRegistry methods;
   ListMachine machine;
   ReplicaStatistics statistics;
-  detail::ReplicatedState state{machine, statistics};
+  detail::ReplicatedState state{machine, methods, statistics};
   std::promise<std::string> failure;
   detail::SnapshotContext context{
       state, statistics, true, {}, [] {}, [this](const std::string& reason) { failure.set_value(reason); },
@@ -100,7 +106,7 @@ TEST(ReplicatedStateTest, TheFormatOfVersion1IsFixed) {
 // A primary applies an entry batch by batch, and a backup at once.
 TEST(ReplicatedStateTest, TheChecksumCoversOnlyTheResultsOfCommandsHoweverAnEntryIsDivided) {
   ByteBuffer entry;
-  entry.append_value(detail::EntryHeader{detail::kEntryVersion, 1234});
+  entry.append_value(detail::EntryHeader{detail::kFirstEntryVersion, 1234});
   StateHolder whole;
   StateHolder divided;
   for (StateHolder* holder : {&whole, &divided}) {
@@ -165,16 +171,16 @@ TEST(ReplicatedStateTest, EveryDamagedSnapshotIsRefused) {
   }
   EXPECT_THAT(holder.read_snapshot(snapshot + "x"), HasSubstr("did not read exactly"));
   std::string later_version = snapshot;
-  later_version[16] = 2;
+  later_version[16] = 3;
   EXPECT_THAT(holder.read_snapshot(later_version),
-              HasSubstr("format version 2, but this release reads only version 1"));
+              HasSubstr("format version 3, but this release reads only versions 1 to 2"));
 }
 
 TEST(ReplicatedStateTest, AnEntryOfALaterFormatIsAnError) {
   StateHolder holder;
-  const detail::EntryHeader header{2, 0};
+  const detail::EntryHeader header{3, 0};
   EXPECT_THAT([&] { holder.state.begin_entry(std::as_bytes(std::span(&header, 1))); },
-              ::testing::ThrowsMessage<Error>(HasSubstr("format version 2")));
+              ::testing::ThrowsMessage<Error>(HasSubstr("format version 3")));
   EXPECT_THROW(holder.apply_record(RecordKind{99}, 0, {}), Error);
   EXPECT_THROW(holder.apply_record(RecordKind::kCalls, 0, as_bytes("short")), Error);
 }
@@ -193,6 +199,108 @@ TEST(ReplicatedStateTest, UnacknowledgedRecordsAreBounded) {
   EXPECT_EQ(holder.apply_command(1, {sequence + 1, sequence + 1}, "acknowledging"),
             detail::ResultKind::kSuccess);
   EXPECT_LT(holder.state.get_record_bytes(), 200);
+}
+
+constexpr std::size_t kMaxRecordBytes = detail::ReplicatedState::kMaxRecordBytes;
+constexpr std::size_t kLargeResultBytes = std::size_t{8} << 20;
+
+/// Returns the body of a run of `command_count` commands with the same `input`.
+ByteBuffer encode_run(const detail::RunHeader& run, std::uint16_t command_count, std::string_view input) {
+  ByteBuffer body = StateHolder::encode_command(run, input);
+  for (std::uint16_t index = 1; index < command_count; ++index) {
+    body.append_value(detail::OperationHeader{static_cast<std::uint32_t>(input.size()), index, 0});
+    body.append_bytes(as_bytes(input));
+  }
+  return body;
+}
+
+bool set_large_result(Operation& command) {
+  std::ranges::fill(command.allocate_result(kLargeResultBytes), std::byte{1});
+  return true;
+}
+
+TEST(ReplicatedStateTest, RecordsExceedTheirLimitByAtMostOneCommand) {
+  StateHolder holder(detail::kMaxEntryVersion);
+  holder.machine.command_hook = set_large_result;
+  std::size_t applied_count = 0;
+  for (detail::ConnectionHandle handle = 1; handle <= 20; ++handle) {
+    holder.open_connection();
+    const auto kinds = holder.apply_record(RecordKind::kCalls, handle, encode_run({}, 4, "x").get_view());
+    ASSERT_EQ(kinds.size(), 4);
+    EXPECT_TRUE(std::ranges::is_sorted(kinds));
+    applied_count += std::ranges::count(kinds, detail::ResultKind::kSuccess);
+    ASSERT_LT(holder.state.get_record_bytes(), kMaxRecordBytes + kLargeResultBytes);
+  }
+  EXPECT_EQ(applied_count, kMaxRecordBytes / kLargeResultBytes);
+  EXPECT_EQ(holder.statistics.commands_applied, applied_count);
+  EXPECT_EQ(holder.apply_command(20, {4, 4}, "x"), detail::ResultKind::kRejection);
+  const detail::RunHeader acknowledgement{4, 4};
+  holder.apply_record(RecordKind::kCalls, 1, std::as_bytes(std::span(&acknowledgement, 1)));
+  EXPECT_EQ(holder.apply_command(20, {5, 5}, "x"), detail::ResultKind::kSuccess);
+}
+
+TEST(ReplicatedStateTest, TheResultsOfARunWithoutAConnectionAreBounded) {
+  StateHolder holder(detail::kMaxEntryVersion);
+  holder.machine.command_hook = set_large_result;
+  const auto kinds = holder.apply_record(RecordKind::kCalls, detail::kNoConnection,
+                                         encode_run(detail::kRegisteredRun, 30, "x").get_view());
+  EXPECT_EQ(std::ranges::count(kinds, detail::ResultKind::kSuccess), 24);
+  EXPECT_EQ(std::ranges::count(kinds, detail::ResultKind::kRejection), 6);
+}
+
+TEST(ReplicatedStateTest, TheWordingOfAnErrorDecidesNoRejection) {
+  const auto list_result_kinds = [](const std::string& message, const std::string& snapshot_message) {
+    StateHolder holder(detail::kMaxEntryVersion);
+    std::string current_message = snapshot_message;
+    holder.machine.command_hook = [&](Operation& command) {
+      if (command.get_input().empty()) return set_large_result(command);
+      command.decline(current_message);
+      return true;
+    };
+    for (int count = 0; count < 2; ++count) holder.open_connection();
+    holder.apply_record(RecordKind::kCalls, 2, encode_run({0, 0}, 50, "x").get_view());
+    EXPECT_EQ(holder.read_snapshot(holder.write_snapshot()), "");
+    current_message = message;
+    for (std::uint64_t sequence = 0; sequence < 25; ++sequence) holder.apply_command(1, {sequence, 0}, "");
+    auto kinds = holder.apply_record(RecordKind::kCalls, 2, encode_run({50, 0}, 5000, "x").get_view());
+    for (const auto kind :
+         holder.apply_record(RecordKind::kCalls, 2, encode_run({5050, 50}, 5000, "x").get_view()))
+      kinds.push_back(kind);
+    return std::pair(std::ranges::count(kinds, detail::ResultKind::kDecline), holder.state.get_checksum());
+  };
+  const auto expected = list_result_kinds("short", "short");
+  EXPECT_GT(expected.first, 100);
+  EXPECT_LT(expected.first, 5000);
+  EXPECT_EQ(list_result_kinds(std::string(1000, 'x'), "a message of another release"), expected);
+}
+
+TEST(ReplicatedStateTest, ASnapshotKeepsTheEntryVersion) {
+  StateHolder source(detail::kMaxEntryVersion);
+  source.open_connection();
+  StateHolder recipient;
+  ASSERT_EQ(recipient.read_snapshot(source.write_snapshot()), "");
+  EXPECT_EQ(recipient.state.get_entry_version(), detail::kMaxEntryVersion);
+  ASSERT_EQ(recipient.read_snapshot(make_small_snapshot()), "");
+  EXPECT_EQ(recipient.state.get_entry_version(), detail::kFirstEntryVersion);
+}
+
+TEST(ReplicatedStateTest, AnOversizedResultIsAnAbortInsteadOfAnAllocation) {
+  StateHolder holder(detail::kMaxEntryVersion);
+  holder.machine.command_hook = [](Operation& command) {
+    return !command.allocate_result(1ULL << 60).empty();
+  };
+  EXPECT_EQ(holder.apply_command(detail::kNoConnection, {}, ""), detail::ResultKind::kAbort);
+}
+
+TEST(ReplicatedStateTest, AnUnregisteredMethodIsAnErrorUnlessThePrimaryHadNotRegisteredItEither) {
+  StateHolder holder;
+  holder.methods.clear();
+  holder.open_connection();
+  EXPECT_EQ(holder.apply_command(detail::kNoConnection, detail::kUnregisteredRun, "a"),
+            detail::ResultKind::kSuccess);
+  EXPECT_THROW(holder.apply_command(detail::kNoConnection, detail::kRegisteredRun, "b"), Error);
+  EXPECT_THROW(holder.apply_command(1, {}, "c"), Error);
+  EXPECT_EQ(holder.machine.join_items(), "a");
 }
 
 }  // namespace

@@ -1,0 +1,58 @@
+#include "replication/service/peer_releases.h"
+
+#include <algorithm>
+
+namespace crpc::replication::detail {
+
+ReleaseProfile PeerReleases::make_own_profile() const {
+  ReleaseProfile profile{own_id_, kMaxEntryVersion, {}};
+  for (const auto& entry : methods_) profile.methods.push_back(entry.first);
+  return profile;
+}
+
+void PeerReleases::set_members(std::vector<Member> members) {
+  members_ = std::move(members);
+  std::erase_if(entries_, [this](const auto& entry) {
+    return std::ranges::count(members_, entry.first, &Member::address) == 0;
+  });
+  update_limits();
+}
+
+void PeerReleases::record_profile(const Address& address, ReleaseProfile profile) {
+  entries_[address] = {std::move(profile), round_};
+  update_limits();
+}
+
+void PeerReleases::start_round() {
+  ++round_;
+  update_limits();
+}
+
+const PeerReleases::Entry* PeerReleases::find_entry(const Member& member) const {
+  const auto entry = entries_.find(member.address);
+  return entry != entries_.end() && entry->second.profile.member_id == member.id ? &entry->second : nullptr;
+}
+
+void PeerReleases::update_limits() {
+  std::vector<const Entry*> entries;
+  for (const Member& member : members_) {
+    if (const Entry* entry = find_entry(member)) entries.push_back(entry);
+  }
+  entry_version_ = entries.size() >= kReplicaCount - 1 ? kMaxEntryVersion : kFirstEntryVersion;
+  for (const Entry* entry : entries)
+    entry_version_ = std::min(entry_version_, entry->profile.max_entry_version);
+  for (const auto& [id, method] : methods_) {
+    std::size_t lacking_count = 0;
+    bool is_recent = false;
+    for (const Entry* entry : entries) {
+      if (std::ranges::binary_search(entry->profile.methods, id)) continue;
+      ++lacking_count;
+      is_recent |= entry->round + 1 >= round_;
+    }
+    // One member that has stopped already, such as at a command of this method, blocks nothing.
+    const bool is_unknown = is_recent || lacking_count > 1;
+    if (method->is_unknown_to_peer != is_unknown) method->is_unknown_to_peer = is_unknown;
+  }
+}
+
+}  // namespace crpc::replication::detail
