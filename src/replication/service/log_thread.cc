@@ -72,6 +72,13 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
                make_warning_callback()),
       shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,
                  endpoint_, mailbox_),
+      witness_({service_, *options.store,
+                [this](Duration delay, std::function<void()> task) {
+                  endpoint_.schedule_task(delay, std::move(task));
+                },
+                [mailbox = mailbox_](std::function<void()> task) { mailbox->post_task(std::move(task)); },
+                [this](const std::string& message) { write_log(LogLevel::kError, message); }},
+               assignment.records, assignment.record),
       publisher_(assignment.address, shard_index_, *consensus_, serving_, statistics_) {
   if (const SenderThread* sender = host.find_sender_thread()) {
     sender_peers_.emplace(sender->endpoint, shard_service_name_, host.draw_integer(),
@@ -83,6 +90,7 @@ LogThread::~LogThread() = default;
 
 void LogThread::start() {
   is_started_ = true;
+  witness_.start_reading();
   request_turn();
 }
 

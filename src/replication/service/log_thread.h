@@ -11,6 +11,7 @@
 #include "replication/service/replica_host.h"
 #include "replication/service/server_thread_sender.h"
 #include "replication/service/shard_map_service.h"
+#include "replication/service/shard_witness.h"
 #include "replication/service/snapshot_job.h"
 #include "replication/service/status_publisher.h"
 
@@ -145,6 +146,7 @@ class LogThread final : private ConsensusHost {
   PeerReleases releases_;
   PeerMonitor monitor_;
   ShardMapService shard_map_;
+  ShardWitness witness_;
   StatusPublisher publisher_;
 
   std::deque<std::function<void()>> state_tasks_;

@@ -117,6 +117,26 @@ TEST_F(RestoredBackupTest, FirstRecordInARestoredEtcdSnapshotCreatesNoShard) {
   check_restored_first_record([&] { etcd.save_snapshot(); }, [&] { etcd.restore_snapshot(); });
 }
 
+TEST_F(RestoredBackupTest, ReplicaOfAnotherShardStopsAShardThatStartsFromARolledBackRecord) {
+  ASSERT_EQ(run_tool("cluster create", format_shard(0) + format_shard(3)).exit_code, 0);
+  // A link keeps the inode, as a snapshot of the disk does.
+  const std::string path = directory.get_path("store/bank/shard-00000");
+  std::filesystem::create_hard_link(path, directory.get_path("snapshot"));
+  start_replicas();
+  wait_until_healthy();
+  for (std::size_t index = 3; index < 6; ++index) start_replica(addresses[index]);
+  run_load();
+  for (std::size_t index = 0; index < 3; ++index) replicas.erase(addresses[index]);
+  std::filesystem::rename(directory.get_path("snapshot"), path);
+  start_replicas();
+  wait_for_status([](const nlohmann::json& shard) {
+    return shard["primary"].is_null() &&
+           shard["reason"].dump().find("the store was restored from a backup") != std::string::npos;
+  });
+  recover_shard();
+  run_load();
+}
+
 TEST(EtcdStore, StoreIdSurvivesRestartsAndCompactionButNoRewrittenKey) {
   EtcdCluster etcd;
   const auto store = replication::open_store(etcd.get_location(), {.retained_revisions = 30});
