@@ -8,7 +8,10 @@
 namespace crpc::replication::detail::agreement {
 namespace {
 
+/// A fetch stalls after this many election timeouts without progress.
 constexpr int kMaxFetchTimeouts = 2;
+/// The candidate then leaves the takeover to the holder of the best log, which needs no fetch.
+constexpr int kMaxFetchStalls = 4;
 
 }  // namespace
 
@@ -42,15 +45,7 @@ void Candidacy::handle_tick() {
   if (is_takeover_quorum(record_, list_responders(timeout / 2), list_short_logs()))
     quorum_time_ = process_.now;
   send_seals();
-  if (phase_ != Phase::kFetching) return;
-  if (process_.now - fetch_.progress_time >= kMaxFetchTimeouts * timeout) {
-    // The others may be a quorum without it. If they are not, its next response starts the fetch again.
-    std::erase_if(seals_, [&](const Seal& seal) { return seal.process.id == fetch_.source.id; });
-    phase_ = Phase::kSealing;
-    choose_log();
-  } else if (process_.now - fetch_.send_time >= timeout) {
-    request_entries();
-  }
+  if (phase_ == Phase::kFetching) supervise_fetch();
 }
 
 void Candidacy::handle_seal(const MessageHeader& header, SealResponse response) {
@@ -83,6 +78,7 @@ void Candidacy::handle_fetch(const Member& sender, const FetchResponse& response
   }
   fetch_.common_index += batch.entries.size();
   fetch_.progress_time = process_.now;
+  fetch_.stall_count = 0;
   if (fetch_.common_index >= fetch_.last_position.index) {
     phase_ = Phase::kAdopted;
   } else {
@@ -114,11 +110,46 @@ void Candidacy::choose_log() {
   if (best == nullptr) {
     phase_ = Phase::kAdopted;
   } else if (const std::optional<LogIndex> index = process_.log.find_fetch_index(best->response.log)) {
-    phase_ = Phase::kFetching;
-    fetch_ = {best->process, best_position, *index, {}, process_.now};
-    request_entries();
+    start_fetch(best->process, best_position, *index);
   } else {
     phase_ = Phase::kAbandoned;  // It would need a snapshot. The holder of the best log takes over instead.
+  }
+}
+
+void Candidacy::start_fetch(const Member& source, const LogPosition& last_position, LogIndex common_index) {
+  const bool is_resumed = source.id == fetch_.source.id && common_index == fetch_.common_index;
+  phase_ = Phase::kFetching;
+  if (is_resumed && fetch_.stall_count >= kMaxFetchStalls) {
+    phase_ = Phase::kAbandoned;
+    process_.failed_fetch_epoch = process_.get_epoch();
+  } else if (is_resumed) {
+    // The earlier request may still be in progress.
+    fetch_.send_time = std::max(fetch_.send_time, process_.now - process_.options.election_timeout / 2);
+    fetch_.progress_time = process_.now;
+  } else {
+    fetch_ = {source, last_position, common_index, {}, process_.now};
+    request_entries();
+  }
+}
+
+void Candidacy::supervise_fetch() {
+  const Duration timeout = process_.options.election_timeout;
+  // On a slow path, a repetition would only make the next entries wait behind a second copy of these.
+  const Duration min_age = timeout / 2;
+  if (process_.now - fetch_.send_time > min_age &&
+      process_.host.is_delivering_request(fetch_.source.address, Lane::kEntries, min_age)) {
+    fetch_.send_time = process_.now - min_age;
+    // The transport also answers for a source whose log thread hangs.
+    if (contains_member(list_responders(timeout), fetch_.source.id)) fetch_.progress_time = process_.now;
+  }
+  if (process_.now - fetch_.progress_time >= kMaxFetchTimeouts * timeout) {
+    // The others may be a quorum without it. If they are not, its next response resumes the fetch.
+    std::erase_if(seals_, [&](const Seal& seal) { return seal.process.id == fetch_.source.id; });
+    ++fetch_.stall_count;
+    phase_ = Phase::kSealing;
+    choose_log();
+  } else if (process_.now - fetch_.send_time >= timeout) {
+    request_entries();
   }
 }
 

@@ -41,11 +41,16 @@ class Candidacy {
     LogPosition last_position;
     /// The two logs are equal up to here.
     LogIndex common_index = 0;
+    /// When the last request was sent, or last known to be in progress.
     RunTime send_time{};
     RunTime progress_time{};
+    /// The timeouts since the last response.
+    int stall_count = 0;
   };
 
   void choose_log();
+  void start_fetch(const Member& source, const LogPosition& last_position, LogIndex common_index);
+  void supervise_fetch();
   void request_entries();
 
   ProcessState& process_;

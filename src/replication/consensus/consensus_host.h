@@ -66,9 +66,11 @@ class ConsensusHost {
   /// here. Either may be lost, delayed, reordered or duplicated, so a failed call is just dropped. `request`
   /// is never modified, and may be the same Buffer for several peers.
   virtual void send_request(const Address& peer, Lane lane, const Buffer& request) = 0;
-  /// True if a working connection to `peer` is still delivering a request of Lane::kEntries that is older
-  /// than `min_age`. The answer may be one call out of date.
-  virtual bool is_delivering_entries(const Address& /*peer*/, Duration /*min_age*/) { return false; }
+  /// True if a working connection to `peer` is still delivering a request of `lane` that is older than
+  /// `min_age`, or its response. The answer may be one call out of date.
+  virtual bool is_delivering_request(const Address& /*peer*/, Lane /*lane*/, Duration /*min_age*/) {
+    return false;
+  }
   /// Called once per request: mostly inside handle_request, and otherwise after the disk's sync. An empty
   /// `response` refuses a malformed request.
   virtual void send_response(RequestToken token, const Buffer& response) = 0;

@@ -106,7 +106,7 @@ void PeerReplicator::handle_tick() {
   // On a slow path, a repetition would only queue behind the entries that it repeats.
   const Duration min_age = process_->options.election_timeout / 2;
   if (process_->now - progress_time_ > min_age &&
-      process_->host.is_delivering_entries(peer_.address, min_age))
+      process_->host.is_delivering_request(peer_.address, Lane::kEntries, min_age))
     progress_time_ = process_->now - min_age;
   // Progress alone does not reset the backoff: on a slow link, each message would cause the repetition of a
   // window.

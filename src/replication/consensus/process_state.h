@@ -75,6 +75,8 @@ struct ProcessState {
   RunTime primary_heard_time{};
   /// The last epoch whose primary has reported HeartbeatRequest::is_slow.
   std::optional<Epoch> slow_epoch;
+  /// The last epoch whose takeover this process has abandoned, because it could not fetch the best log.
+  std::optional<Epoch> failed_fetch_epoch;
   StorageOperationId epoch_operation = 0;
   StorageOperationId durable_operation = 0;
 

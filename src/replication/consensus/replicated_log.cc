@@ -55,8 +55,9 @@ std::uint64_t ReplicatedLog::get_offset(LogIndex index) const {
 EntryBatch ReplicatedLog::read_batch(LogIndex previous_index, std::uint64_t max_bytes) const {
   EntryBatch batch{get_position(previous_index), {}};
   const std::uint64_t end_offset = get_offset(previous_index) + max_bytes;
-  for (LogIndex index = previous_index; index < get_last_index() && get_offset(index) < end_offset; ++index)
-    batch.entries.push_back(get_slot(index + 1).entry);
+  for (LogIndex index = previous_index + 1;
+       index <= get_last_index() && (batch.entries.empty() || get_offset(index) <= end_offset); ++index)
+    batch.entries.push_back(get_slot(index).entry);
   return batch;
 }
 

@@ -38,7 +38,7 @@ class ReplicatedLog {
   std::uint64_t count_bytes_after(LogIndex index) const {
     return get_offset(get_last_index()) - get_offset(index);
   }
-  /// Returns the entries after `previous_index`, up to the one that reaches `max_bytes`.
+  /// Returns the entries after `previous_index` that fit `max_bytes`, or else the first one alone.
   EntryBatch read_batch(LogIndex previous_index, std::uint64_t max_bytes) const;
   /// Returns the index after which the entries of `other` make this log equal to it, or nothing if `other` no
   /// longer has them, or lacks a committed entry.

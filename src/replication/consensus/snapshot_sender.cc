@@ -29,6 +29,11 @@ void SnapshotSender::handle_tick() {
     if (is_writing() && transfer.consumed_count < transfer.received_count) send_chunk(0, std::nullopt);
     return;
   }
+  // On a slow path, a repetition would only queue behind the chunks that it repeats.
+  const Duration min_age = process_.options.election_timeout / 2;
+  if (process_.now - transfer.progress_time > min_age &&
+      process_.host.is_delivering_request(transfer.order.recipient.address, Lane::kSnapshot, min_age))
+    transfer.progress_time = process_.now - min_age;
   // Progress does not reset the backoff: on a slow link, each chunk would cause the repetition of a window.
   const Duration timeout =
       2 * process_.options.election_timeout * (1 << std::min(transfer.retransmission_count, 4));

@@ -343,7 +343,10 @@ void LogThread::send_request(const Address& peer, Lane lane, const Buffer& reque
   const TimePoint now = endpoint_.get_time();
   const LogPort port = route.select_port(now);
   send_to_port(peer, port, port.port != 0 ? &route : nullptr, lane, request);
-  if (lane != Lane::kEntries || !route.start_lookup(now)) return;
+  // A candidate's request is a fetch, whose duplicate would get a second copy of a large response.
+  if (lane != Lane::kEntries || consensus_->get_role() == ConsensusRole::kCandidate ||
+      !route.start_lookup(now))
+    return;
   peers_.send_request(peer, Lane::kControl, kGetLogPortMethod, {},
                       [this, peer, &route, request](const CallResult& result) {
                         if (result.response().size() != sizeof(LogPort)) return;
@@ -383,12 +386,12 @@ void LogThread::handle_consensus_response(const Buffer& response, PeerRoute* rou
   request_turn();
 }
 
-bool LogThread::is_delivering_entries(const Address& peer, Duration min_age) {
-  if (server_sender_.is_delivering_entries(peer, min_age)) return true;
-  if (!sender_peers_) return peers_.is_delivering_entries(peer, min_age);
+bool LogThread::is_delivering_request(const Address& peer, Lane lane, Duration min_age) {
+  if (server_sender_.is_delivering_request(peer, lane, min_age)) return true;
+  if (lane != Lane::kEntries || !sender_peers_) return peers_.is_delivering_request(peer, lane, min_age);
   std::atomic<bool>& is_delivering = sender_deliveries_[peer];
   host_.find_sender_thread()->mailbox->post_task([this, peer, min_age, &is_delivering] {
-    is_delivering = sender_peers_->is_delivering_entries(peer, min_age);
+    is_delivering = sender_peers_->is_delivering_request(peer, Lane::kEntries, min_age);
   });
   return is_delivering.exchange(false);
 }

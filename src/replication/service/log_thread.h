@@ -77,7 +77,7 @@ class LogThread final : private ConsensusHost {
   /// Returns 0 for one backup and 1 for the other.
   std::size_t get_backup_index(const Address& peer) const;
   void handle_consensus_response(const Buffer& response, PeerRoute* route);
-  bool is_delivering_entries(const Address& peer, Duration min_age) override;
+  bool is_delivering_request(const Address& peer, Lane lane, Duration min_age) override;
   void send_response(RequestToken token, const Buffer& response) override;
   void read_record(StoreRequestId id) override;
   void swap_record(StoreRequestId id, const ShardRecord& expected, const ShardRecord& replacement) override;
@@ -126,7 +126,7 @@ class LogThread final : private ConsensusHost {
   PeerSessions peers_;
   /// Carries Lane::kEntries if the host has a sender thread, and belongs to that thread.
   std::optional<PeerSessions> sender_peers_;
-  /// The latest result of its is_delivering_entries for each peer.
+  /// The latest result of its is_delivering_request for each peer.
   std::map<Address, std::atomic<bool>> sender_deliveries_;
   bool was_primary_ = false;
   /// Carries Lane::kSnapshot, and Lane::kEntries under a load of large commands.

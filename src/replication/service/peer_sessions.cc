@@ -17,11 +17,11 @@ const CallOptions& PeerSessions::get_call_options(Lane lane) {
   return lane == Lane::kSnapshot ? snapshot_options : urgent_options;
 }
 
-bool PeerSessions::is_delivering_entries(const Address& peer, Duration min_age) const {
+bool PeerSessions::is_delivering_request(const Address& peer, Lane lane, Duration min_age) const {
   const auto entry = peers_.find(peer);
   if (entry == peers_.end()) return false;
   for (const auto* sessions : {&entry->second.sessions, &entry->second.log_sessions}) {
-    const crpc::detail::ClientSession* core = sessions->at(static_cast<std::size_t>(Lane::kEntries)).core;
+    const crpc::detail::ClientSession* core = sessions->at(static_cast<std::size_t>(lane)).core;
     if (core == nullptr) continue;
     for (crpc::detail::ClientConnection* connection : core->peer->connections) {
       if (connection->is_server_answering() &&
@@ -34,7 +34,7 @@ bool PeerSessions::is_delivering_entries(const Address& peer, Duration min_age) 
 
 void PeerSessions::cancel_delayed_entries(Duration min_age) {
   for (auto& [address, peer] : peers_) {
-    if (!is_delivering_entries(address, min_age)) continue;
+    if (!is_delivering_request(address, Lane::kEntries, min_age)) continue;
     for (auto* sessions : {&peer.sessions, &peer.log_sessions}) {
       const LaneSession lane = std::exchange(sessions->at(static_cast<std::size_t>(Lane::kEntries)), {});
       if (lane.session) lane.session.close();
@@ -93,6 +93,7 @@ void PeerSessions::record_failure(Peer& peer, const CallResult& result) {
     case Status::kIncompatiblePeer:
     case Status::kPermissionDenied:
     case Status::kRequestTooLarge:
+    case Status::kResponseTooLarge:
     case Status::kUnknownMethod:
     case Status::kWrongService:
       if (!peer.warning.starts_with(to_string(result.status)))

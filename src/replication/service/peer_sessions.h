@@ -59,9 +59,9 @@ class PeerSessions {
                     get_call_options(lane), handle_result);
   }
 
-  /// True if a connection that carries entries to `peer` is answering, and has a call older than `min_age`.
-  bool is_delivering_entries(const Address& peer, Duration min_age) const;
-  /// Drops the unsent entries for each peer for which is_delivering_entries is true.
+  /// True if a connection that carries `lane` to `peer` is answering, and has a call older than `min_age`.
+  bool is_delivering_request(const Address& peer, Lane lane, Duration min_age) const;
+  /// Drops the unsent entries for each peer for which is_delivering_request is true.
   void cancel_delayed_entries(Duration min_age);
 
  private:

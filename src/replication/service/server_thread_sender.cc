@@ -31,15 +31,15 @@ void ServerThreadSender::send_snapshot_chunk(const Address& peer, const Buffer& 
   post_request(0, peer, Lane::kSnapshot, request);
 }
 
-bool ServerThreadSender::is_delivering_entries(const Address& peer, Duration min_age) {
+bool ServerThreadSender::is_delivering_request(const Address& peer, Lane lane, Duration min_age) {
   bool is_any_delivering = false;
   for (std::size_t index = 0; index < threads_.size(); ++index) {
     Thread& thread = threads_[index];
     if (thread.posted_task_count == 0) continue;
-    std::atomic<bool>& is_delivering = thread.deliveries[peer];
+    std::atomic<bool>& is_delivering = thread.deliveries[{peer, lane}];
     is_any_delivering |= is_delivering.exchange(false);
-    context_.server.post_task(index, [&thread, &is_delivering, peer, min_age](Endpoint&) {
-      is_delivering = thread.peers && thread.peers->is_delivering_entries(peer, min_age);
+    context_.server.post_task(index, [&thread, &is_delivering, peer, lane, min_age](Endpoint&) {
+      is_delivering = thread.peers && thread.peers->is_delivering_request(peer, lane, min_age);
     });
   }
   return is_any_delivering;

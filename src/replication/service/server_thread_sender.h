@@ -38,7 +38,7 @@ class ServerThreadSender {
   void send_snapshot_chunk(const Address& peer, const Buffer& request);
   /// These two apply the members of PeerSessions on every thread. The first returns the answers to its
   /// previous call, so a blocked thread counts as not delivering.
-  bool is_delivering_entries(const Address& peer, Duration min_age);
+  bool is_delivering_request(const Address& peer, Lane lane, Duration min_age);
   void cancel_delayed_entries(Duration min_age);
 
  private:
@@ -51,8 +51,8 @@ class ServerThreadSender {
     /// The task that is_blocked waits for, and when it was posted.
     std::uint64_t watched_task_number = 0;
     TimePoint watch_time;
-    /// By peer. The server thread writes only the values.
-    std::map<Address, std::atomic<bool>> deliveries;
+    /// By peer and lane. The server thread writes only the values.
+    std::map<std::pair<Address, Lane>, std::atomic<bool>> deliveries;
   };
 
   /// Unless it returns true, the caller posts a task to `thread`.
