@@ -12,6 +12,8 @@ constexpr Duration kFirstHelloInterval = std::chrono::milliseconds(2);
 constexpr std::uint32_t kMaxEvictionExponent = 7;
 /// Enough for another key and a retry token. Further requests, as from servers that disagree, back off.
 constexpr std::uint8_t kMaxImmediateRetryCount = 4;
+/// Allows for loss. A server of this version reports each query as a security event.
+constexpr std::uint32_t kMaxVersionQueryCount = 3;
 
 /// Returns `key_id` if the client offers it, and otherwise its first key.
 KeyId select_offered_key(const KeyRing& key_ring, KeyId key_id) {
@@ -62,7 +64,7 @@ Handshake::Handshake(CoreContext& context, const Route& route, std::uint64_t con
 void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, Duration min_backoff,
                            TimePoint now) {
   purpose_ = purpose;
-  may_ask_version_ = true;
+  may_ask_version_ = unanswered_count_ < kMaxVersionQueryCount;
   if (!key_exchange_) {
     exchange_start_time_ = now;
     key_exchange_ = std::make_unique<KeyExchange>(context_.key_ring, get_key_id(), id_);
@@ -145,8 +147,7 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice, Duration
     case NoticeReason::kKeyNotAccepted:
       key_rejection_lifetime_ = kRefusalLifetime;
       is_server_insecure_ = (notice.value & 1) != 0;
-      // Only a server of protocol 2 sets this field, to a range of key ids.
-      if (notice.incarnation != 0 && std::exchange(may_ask_version_, false)) ask_version();
+      if (std::exchange(may_ask_version_, false)) ask_version();
       return std::nullopt;
     case NoticeReason::kUseOtherKey:
       if (notice.header.key_id != get_key_id()) restart_key_exchange(notice.header.key_id);

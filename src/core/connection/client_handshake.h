@@ -125,7 +125,7 @@ class Handshake {
   std::uint8_t busy_lifetime_ = 0;
   /// Of the latest key rejection. That is unauthenticated, so it only explains a timeout.
   bool is_server_insecure_ = false;
-  /// Limits ask_version to once per send_hello, because anyone can forge its trigger.
+  /// Limits ask_version to once per send_hello, because its own answers are rejections too.
   bool may_ask_version_ = false;
   std::optional<CallError> refusal_error_;
   TimePoint exchange_start_time_;

@@ -119,8 +119,7 @@ TEST_F(HandshakeTest, OlderServerThatLacksTheFirstKeyIsIncompatible) {
     const detail::Notice rejection{{DatagramType::kNotice, detail::kInsecureKeyId},
                                    hello.handshake,
                                    detail::NoticeReason::kKeyNotAccepted,
-                                   std::uint64_t{detail::KeyId{hello.header.key_id}} << 32,
-                                   1};
+                                   std::uint64_t{detail::KeyId{hello.header.key_id}} << 32};
     inject_datagram({datagram.destination, datagram.source,
                      hello.header.key_id == get_key_id(key)
                          ? seal_control(mismatch, key)
