@@ -12,6 +12,8 @@
 #include "replication/consensus/election.h"
 #include "replication/consensus/log_receiver.h"
 #include "replication/consensus/primary.h"
+#include "replication/consensus/recent_peers.h"
+#include "replication/consensus/recovery.h"
 #include "replication/consensus/snapshot_receiver.h"
 #include "replication/consensus/snapshot_sender.h"
 #include "replication/consensus/status_report.h"
@@ -27,12 +29,21 @@ class Consensus::Implementation {
   Implementation(const ConsensusOptions& options, ConsensusHost& host, LogStorage* storage,
                  RecoveredLog recovered, TimePoint now)
       : checkpoint_bytes_(recovered.checkpoint_bytes),
+        stored_shard_count_(recovered.shard_count),
         process_(options, host, storage, std::move(recovered)),
         poll_time_(now) {
     if (process_.state == StateCondition::kLoading) loader_.emplace(process_, checkpoint_bytes_);
     if (process_.shard.shard_index != options.shard_index) {
       failure_ = fmt::format("the data directory is of shard {}, but this address is in shard {}",
                              process_.shard.shard_index, options.shard_index);
+    } else if (stored_shard_count_ != 0 && options.shard_count != 0 &&
+               stored_shard_count_ != options.shard_count) {
+      failure_ = fmt::format(
+          "the data directory is of a service with a shard count of {}, but the store's record has one of "
+          "{}. "
+          "Keep the directory, delete the service's records, and repeat 'crpc cluster create' with the right "
+          "--shard options",
+          stored_shard_count_, options.shard_count);
     }
   }
 
@@ -65,6 +76,13 @@ class Consensus::Implementation {
   void handle_store_reply(StoreRequestId id, const StoreReply& reply) {
     if (!failure_.empty() || !records_.handle_reply(id, reply)) return;
     const ShardRecord& record = *records_.get_record();
+    if (process_.options.shard_count != 0 && record.shard_count != process_.options.shard_count) {
+      return fail_process(fmt::format("the shard count in the store has changed from {} to {}",
+                                      process_.options.shard_count, record.shard_count));
+    }
+    if (process_.storage != nullptr &&
+        std::exchange(counted_cluster_id_, record.cluster_id) != record.cluster_id)
+      process_.storage->save_shard_count(record.cluster_id, record.shard_count);
     if (process_.get_epoch() == 0) {
       process_.shard.cluster_id = record.cluster_id;
       process_.version = {};
@@ -133,20 +151,21 @@ class Consensus::Implementation {
            std::ranges::count(list_addresses(*record), process_.self.address) == 0;
   }
 
-  std::string request_recovery() {
+  std::string request_recovery(const RecoveryRequest& request) {
     if (!failure_.empty()) return failure_;
     if (hears_serving_primary())
       return fmt::format("the shard has the primary {}", process_.primary_address->to_string());
-    if (is_serving() && !records_.is_store_outdated())
-      return "the shard is serving, and its record is current";
-    return election_.start_recovery();
+    return recovery_.start_recovery(request, is_serving());
   }
 
   ConsensusStatus get_status() const {
     ConsensusStatus status;
     status.self = process_.self;
     status.role = get_role();
+    status.cluster_id = process_.shard.cluster_id;
     status.epoch = process_.get_epoch();
+    if (records_.get_record() != nullptr) status.record = *records_.get_record();
+    status.recent_peers = recent_peers_.list_addresses();
     status.primary = process_.primary_address;
     status.is_member = is_member();
     status.is_ready = is_ready();
@@ -212,6 +231,7 @@ class Consensus::Implementation {
   void leave_epoch() {
     primary_.reset();
     candidacy_.reset();
+    recovery_.cancel_recovery();
     election_.start_epoch();
     log_receiver_.start_epoch();
     snapshot_sender_.start_epoch();
@@ -248,6 +268,7 @@ class Consensus::Implementation {
     respond_when_durable(request, false);
   }
   void answer_request(const ReceivedRequest& request, const VoteRequest& vote) {
+    recent_peers_.add_peer(request.header.sender.address);
     process_.send_response(request.token,
                            election_.create_vote(vote, get_role() == ConsensusRole::kBackup, is_applying()));
   }
@@ -354,8 +375,22 @@ class Consensus::Implementation {
       process_.host.send_response(response.token, {});
   }
 
+  /// The operator's tool starts at the addresses of an outdated record, and must find this process from
+  /// there.
+  void contact_outdated_addresses() {
+    if (!records_.is_store_outdated() || process_.now < next_contact_time_) return;
+    next_contact_time_ = process_.now + process_.options.election_timeout / 2;
+    for (const Address& address : records_.list_outdated_addresses()) {
+      primary_ ? primary_->announce_primary(address)
+               : process_.send_request(address, Lane::kControl,
+                                       VoteRequest{static_cast<std::uint64_t>(process_.now.count())});
+    }
+  }
+
   void run_tick() {
-    election_.repeat_recovery();
+    if (hears_serving_primary()) recovery_.cancel_recovery();
+    recovery_.handle_tick();
+    contact_outdated_addresses();
     snapshot_sender_.handle_tick();
     if (primary_) {
       primary_->handle_tick(create_report());
@@ -396,9 +431,12 @@ class Consensus::Implementation {
   }
 
   const std::uint64_t checkpoint_bytes_;
+  const std::uint32_t stored_shard_count_;
   ProcessState process_;
   RecordClient records_{process_};
-  Election election_{process_, records_};
+  Recovery recovery_{process_, records_};
+  Election election_{process_, records_, recovery_};
+  RecentPeers recent_peers_{process_};
   LogReceiver log_receiver_{process_};
   SnapshotSender snapshot_sender_{process_};
   SnapshotReceiver snapshot_receiver_{process_, log_receiver_};
@@ -412,6 +450,9 @@ class Consensus::Implementation {
 
   TimePoint poll_time_;
   RunTime next_tick_time_{};
+  RunTime next_contact_time_{};
+  /// The last cluster whose shard count was saved.
+  ClusterId counted_cluster_id_ = 0;
   std::deque<HeldResponse> held_responses_;
   StorageOperationId flushed_operation_ = 0;
   std::uint64_t queued_checkpoint_bytes_ = 0;
@@ -508,7 +549,9 @@ std::optional<ShardRecord> make_final_record(ShardRecord record, const LogPositi
   return record;
 }
 
-std::string Consensus::request_recovery() { return implementation_->request_recovery(); }
+std::string Consensus::request_recovery(const RecoveryRequest& request) {
+  return implementation_->request_recovery(request);
+}
 
 bool Consensus::is_ready() const { return implementation_->is_ready(); }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "crpc/replication/recovery.h"
 #include "replication/consensus/consensus_host.h"
 #include "replication/consensus/consensus_status.h"
 #include "replication/consensus/log_storage.h"
@@ -16,6 +17,8 @@ namespace crpc::replication::detail {
 struct ConsensusOptions {
   Address address;
   std::uint32_t shard_index = 0;
+  /// Zero skips its checks.
+  std::uint32_t shard_count = 0;
   /// Random and nonzero, and new for each Consensus. It also seeds the random backoff.
   MemberId member_id = 0;
   /// Heartbeats leave ten times as often.
@@ -44,6 +47,15 @@ using BarrierId = std::uint64_t;
 struct CommittedEntry {
   LogIndex index = 0;
   LogEntry entry;
+};
+
+struct RecoveryRequest {
+  /// The wall clock, which orders recoveries that know nothing of each other.
+  std::uint64_t unix_seconds = 0;
+  /// The request is refused if the log has lost this entry, or has a later epoch.
+  std::optional<LogPosition> last_position;
+  /// Absent from the tool of an earlier release.
+  std::optional<RecoveryPlan> plan;
 };
 
 /// One replica's part in the agreement on a shard's log; docs/agreement.md has the rules. It is deterministic
@@ -110,7 +122,7 @@ class Consensus {
   /// The operator's recovery: continues the shard from this process's log alone, and accepts the loss of
   /// whatever that lacks. It also rewrites a record that was restored from a backup or created anew. Returns
   /// why that is impossible, or an empty string. The shard serves once a second process has joined.
-  std::string request_recovery();
+  std::string request_recovery(const RecoveryRequest& request = {});
 
   /// True for a serving primary, and for a member that hears its primary and is current.
   bool is_ready() const;

@@ -1,7 +1,5 @@
 #include "replication/consensus/election.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -12,8 +10,6 @@ namespace {
 constexpr LogIndex kMaxPreferredFetchCount = 64;
 /// A process that is stopping gives a creation this many election timeouts to land.
 constexpr int kCreationTimeouts = 4;
-/// An outdated store has forgotten epochs that an unreachable process may have used.
-constexpr Epoch kOutdatedStoreEpochGap = 1000;
 
 }  // namespace
 
@@ -59,10 +55,7 @@ std::vector<Member> Election::list_short_logs(const ShardRecord& record) const {
   return voters;
 }
 
-void Election::start_epoch() {
-  votes_.clear();
-  recovery_.reset();
-}
+void Election::start_epoch() { votes_.clear(); }
 
 void Election::handle_tick() {
   const ShardRecord* record = records_.get_record();
@@ -98,55 +91,6 @@ void Election::handle_handover() {
   if (const ShardRecord* record = find_eligible_record()) claim_next_epoch(*record, record->members);
 }
 
-std::string Election::start_recovery() {
-  const ShardRecord* stored = records_.get_stored_record();
-  if (stored == nullptr) {
-    return records_.is_store_outdated()
-               ? records_.get_error() + "; create the cluster with the same addresses first"
-               : "the store has not answered yet";
-  }
-  if (process_.state != StateCondition::kPresent)
-    return "this replica has read only a part of a snapshot; recover from another one, or restart it";
-  if (stored->shard_index != process_.shard.shard_index ||
-      (stored->cluster_id != process_.shard.cluster_id && stored->epoch > 0))
-    return records_.get_error();
-  ShardRecord replacement = *stored;
-  // A restored record may have addresses from which the shard has moved since.
-  const ShardRecord* known = records_.get_record();
-  if (known != nullptr && known->cluster_id == stored->cluster_id &&
-      get_version(*known) > get_version(*stored))
-    replacement.addresses = known->addresses;
-  const auto lists_process = [this](const ShardRecord* record) {
-    return record != nullptr && std::ranges::count(list_addresses(*record), process_.self.address) > 0;
-  };
-  if (!lists_process(stored) && !lists_process(known))
-    return fmt::format("{} is not one of the shard's addresses", process_.self.address.to_string());
-  // A member that is being replaced takes the first slot, and is moved afterwards.
-  const std::size_t slot =
-      (std::ranges::find(replacement.addresses, process_.self.address) - replacement.addresses.begin()) %
-      kReplicaCount;
-  replacement.cluster_id = process_.shard.cluster_id;
-  replacement.epoch = std::max(stored->epoch, process_.get_epoch()) +
-                      (records_.is_store_outdated() ? kOutdatedStoreEpochGap : 1);
-  replacement.primary = process_.self;
-  replacement.is_commit_final = false;
-  replacement.store_id = records_.get_store_id();
-  replacement.members = replacement.next_members = {};
-  replacement.members[slot] = process_.self;
-  recovery_ = {*stored, replacement, process_.now + 20 * process_.options.election_timeout};
-  records_.request_swap(*stored, replacement);
-  return {};
-}
-
-void Election::repeat_recovery() {
-  if (recovery_ && process_.now >= recovery_->deadline) recovery_.reset();
-  if (!recovery_) return;
-  // A late copy of an earlier swap has landed on the restored record.
-  const ShardRecord* stored = records_.get_stored_record();
-  if (records_.is_store_outdated() && stored != nullptr && *stored != recovery_->expected) start_recovery();
-  records_.request_swap(recovery_->expected, recovery_->replacement);
-}
-
 bool Election::is_standby(bool is_applying) const {
   return is_applying && find_eligible_record() != nullptr &&
          process_.count_unapplied_bytes() <= process_.get_max_lag_bytes();
@@ -159,9 +103,9 @@ bool Election::is_recent(const Vote& vote) const {
 
 const ShardRecord* Election::find_eligible_record() const {
   const ShardRecord* record = records_.get_current_record();
-  const bool is_eligible = record != nullptr && !recovery_ && may_take_over(*record, process_.self) &&
-                           process_.state == StateCondition::kPresent &&
-                           process_.leave_state != LeaveState::kPermitted;
+  const bool is_eligible =
+      record != nullptr && !recovery_.is_pending() && may_take_over(*record, process_.self) &&
+      process_.state == StateCondition::kPresent && process_.leave_state != LeaveState::kPermitted;
   return is_eligible ? record : nullptr;
 }
 

@@ -1,22 +1,24 @@
 #pragma once
 
-#include <optional>
 #include <random>
-#include <string>
 #include <vector>
 
 #include "replication/consensus/member_set.h"
 #include "replication/consensus/process_state.h"
 #include "replication/consensus/record_client.h"
+#include "replication/consensus/recovery.h"
 
 namespace crpc::replication::detail::agreement {
 
 /// Decides when a process names itself as the primary of a new epoch: to create the shard, after a pre-vote,
-/// at the primary's request, or at the operator's. Apart from the last, no decision here affects safety.
+/// or at the primary's request. No decision here affects safety.
 class Election {
  public:
-  Election(ProcessState& process, RecordClient& records)
-      : process_(process), records_(records), random_(static_cast<std::uint32_t>(process.self.id)) {}
+  Election(ProcessState& process, RecordClient& records, const Recovery& recovery)
+      : process_(process),
+        records_(records),
+        recovery_(recovery),
+        random_(static_cast<std::uint32_t>(process.self.id)) {}
 
   /// `is_backup`: it is neither a candidate nor the primary. `is_applying`: it writes no snapshot.
   VoteResponse create_vote(const VoteRequest& request, bool is_backup, bool is_applying);
@@ -36,9 +38,6 @@ class Election {
   void handle_vote(const MessageHeader& header, VoteResponse response, bool is_applying);
   /// The primary has asked this process to take over.
   void handle_handover();
-  /// Returns why a recovery is impossible, or an empty string.
-  std::string start_recovery();
-  void repeat_recovery();
 
  private:
   struct Vote {
@@ -52,11 +51,6 @@ class Election {
     std::uint64_t revision = 0;
     RunTime time{};
   };
-  struct Recovery {
-    ShardRecord expected;
-    ShardRecord replacement;
-    RunTime deadline{};
-  };
 
   Duration get_silence() const { return process_.now - process_.primary_heard_time; }
   bool is_standby(bool is_applying) const;
@@ -69,13 +63,13 @@ class Election {
 
   ProcessState& process_;
   RecordClient& records_;
+  const Recovery& recovery_;
   std::minstd_rand random_;
   /// The latest of each address.
   std::vector<Vote> votes_;
   RunTime next_request_time_{};
   /// The last record whose creation this process has agreed to.
   CreationVote creation_vote_;
-  std::optional<Recovery> recovery_;
 };
 
 }  // namespace crpc::replication::detail::agreement

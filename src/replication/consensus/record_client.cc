@@ -89,6 +89,8 @@ bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {
   if (record->store_id != reply.store_id) restored_store_id_ = record->store_id;
   const bool is_same_cluster = record_ && record_->cluster_id == record->cluster_id;
   if (is_same_cluster && get_version(*record) <= get_version(*record_)) return false;
+  // A swap can land on a restored record although the store has lost a later epoch, so it changes no members.
+  if (is_same_cluster && record->store_id != reply.store_id && record->epoch == record_->epoch) return false;
   record_ = *record;
   swap_ids_.clear();
   swap_error_.clear();

@@ -141,6 +141,8 @@ std::vector<ShardRecord> SimulatedStore::get_records(std::string_view service) c
   return state_->execute_request({std::string(service)});
 }
 
+StoreId SimulatedStore::get_store_id() const { return state_->store_id; }
+
 void SimulatedStore::set_records(std::string_view service, std::vector<ShardRecord> records) {
   ++state_->store_id;
   overwrite_records(service, std::move(records));

@@ -49,6 +49,7 @@ class SimulatedStore {
   /// These act at once and without faults. set_records is a restore from a backup, which changes the StoreId.
   /// overwrite_records keeps it, as a snapshot of the store's disks does.
   std::vector<ShardRecord> get_records(std::string_view service) const;
+  StoreId get_store_id() const;
   void set_records(std::string_view service, std::vector<ShardRecord> records);
   void overwrite_records(std::string_view service, std::vector<ShardRecord> records);
   /// As replication::create_cluster, but it replaces any records.

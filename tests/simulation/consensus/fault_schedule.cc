@@ -18,8 +18,9 @@ double draw_probability(FaultGenerator& random, double max) {
 
 }  // namespace
 
-FaultSchedule::FaultSchedule(SimulatedShard& shard)
+FaultSchedule::FaultSchedule(SimulatedShard& shard, SimulatedOperator& shard_operator)
     : shard_(shard),
+      operator_(shard_operator),
       random_(shard.get_random()),
       election_timeout_(shard.get_options().consensus.election_timeout) {
   std::vector<Fault> kinds = {
@@ -36,8 +37,10 @@ FaultSchedule::FaultSchedule(SimulatedShard& shard)
     if (copies_files_) kinds.push_back(&FaultSchedule::restore_directories);
     if (random_.draw_event(0.3)) kinds.push_back(&FaultSchedule::erase_disk);
   }
-  if (random_.draw_event(0.15)) kinds.push_back(&FaultSchedule::damage_store);
-  if (random_.draw_event(0.1)) kinds.push_back(&FaultSchedule::restore_store_of_stopped_shard);
+  if (random_.draw_event(0.3)) kinds.push_back(&FaultSchedule::damage_store);
+  if (random_.draw_event(0.1)) kinds.push_back(&FaultSchedule::roll_back_store_of_healthy_shard);
+  if (random_.draw_event(0.15)) kinds.push_back(&FaultSchedule::restore_store_of_stopped_shard);
+  if (random_.draw_event(0.4)) kinds.push_back(&FaultSchedule::recover_shard);
   const double kind_probability = random_.draw_event(0.5) ? 0.5 : 0.25;
   while (faults_.empty()) {
     for (const Fault kind : kinds)
@@ -51,6 +54,10 @@ FaultSchedule::FaultSchedule(SimulatedShard& shard)
   event_probabilities_[static_cast<std::size_t>(ShardEvent::kCommit)] /= 4;
 
   shard.set_event_observer(std::bind_front(&FaultSchedule::handle_event, this));
+}
+
+void FaultSchedule::record_health() {
+  has_store_lost_data_ = needs_record_witness_ = has_stopped_record_witness_ = has_outdated_disk_ = false;
 }
 
 void FaultSchedule::start_faults() {
@@ -93,7 +100,6 @@ void FaultSchedule::end_faults() {
 
 void FaultSchedule::supervise_processes() {
   stop_leavers();
-  const ShardRecord& record = shard_.get_written_records().back();
   for (std::size_t node_index = 0; node_index < kNodeCount; ++node_index) {
     SimulatedProcess* process = shard_.get_process(node_index);
     if (process != nullptr && process->get_consensus().get_role() == ConsensusRole::kFailed &&
@@ -104,8 +110,9 @@ void FaultSchedule::supervise_processes() {
     for (const Address& address : agreement::list_addresses(listing_record))
       if (!is_held_down_[get_node_index(address)]) shard_.start_process(get_node_index(address));
   };
-  start_processes(record);
-  if (has_rolled_back_store_) start_processes(shard_.get_stored_record().value());
+  // A replica starts only at an address that the store lists.
+  if (const std::optional<ShardRecord> record = shard_.get_stored_record()) start_processes(*record);
+  if (has_rolled_back_store_) start_processes(shard_.get_written_records().back());
 }
 
 Duration FaultSchedule::draw_fault_duration() {
@@ -196,7 +203,7 @@ bool FaultSchedule::is_last_majority(std::size_t node_index) {
 
 void FaultSchedule::crash_process(std::size_t node_index) {
   if (spares_majority_ && is_last_majority(node_index)) return;
-  if (has_store_lost_data_ && std::exchange(has_stopped_after_store_loss_, true)) return;
+  if (needs_record_witness_ && std::exchange(has_stopped_record_witness_, true)) return;
   if (shard_.get_options().has_disks && random_.draw_event(0.7)) {
     shard_.print_trace("{} loses power", get_node_name(node_index));
     shard_.get_disk(node_index).crash();
@@ -281,7 +288,28 @@ void FaultSchedule::stop_store(std::size_t) {
   schedule_undo([this] { shard_.get_store().set_available(true); });
 }
 
+ShardRecord FaultSchedule::draw_written_record() {
+  const std::vector<ShardRecord>& records = shard_.get_written_records();
+  const std::size_t max_age =
+      random_.draw_event(0.5) ? records.size() : std::min<std::size_t>(records.size(), 3);
+  return records[records.size() - random_.draw_integer(1, max_age)];
+}
+
 void FaultSchedule::damage_store(std::size_t) {
+  has_store_lost_data_ = true;
+  if (random_.draw_event(0.7)) {
+    const ShardRecord earlier = draw_written_record();
+    shard_.print_trace("the store is restored to revision {}: {}", earlier.revision, RecordText{earlier});
+    return shard_.get_store().set_records(kService, {earlier});
+  }
+  shard_.print_trace("the store is emptied");
+  shard_.get_store().set_records(kService, {});
+  if (random_.draw_event(0.5)) return;
+  shard_.print_trace("the cluster is created anew");
+  shard_.get_store().create_cluster(kService, {shard_.get_written_records().back().addresses});
+}
+
+void FaultSchedule::roll_back_store_of_healthy_shard(std::size_t) {
   // Only a process that knows the newest record can notice its loss.
   const std::vector<ShardRecord>& records = shard_.get_written_records();
   if (has_store_lost_data_ || !shard_.is_healthy() || records.back().addresses != records.front().addresses)
@@ -293,34 +321,30 @@ void FaultSchedule::damage_store(std::size_t) {
     if (node_index < kReplicaCount ? record == nullptr || *record != records.back() : process != nullptr)
       return;
   }
-  const ShardRecord& earlier = records[random_.draw_integer(0, records.size() - 2)];
-  has_store_lost_data_ = true;
-  switch (random_.draw_integer(0, 3)) {
-    case 0:
-      shard_.print_trace("the store is emptied");
-      return shard_.get_store().set_records(kService, {});
-    case 1:
-      shard_.print_trace("the cluster is created anew");
-      return shard_.get_store().create_cluster(kService, {records.back().addresses});
-    case 2:
-      shard_.print_trace("the store is rolled back to revision {}", earlier.revision);
-      return shard_.get_store().overwrite_records(kService, {earlier});
-    default:
-      shard_.print_trace("the store is restored to revision {}", earlier.revision);
-      return shard_.get_store().set_records(kService, {earlier});
-  }
+  const ShardRecord earlier = draw_written_record();
+  if (earlier == records.back() ||
+      agreement::list_addresses(earlier) != agreement::list_addresses(records.back()))
+    return;
+  has_store_lost_data_ = needs_record_witness_ = true;
+  shard_.print_trace("the store is rolled back to revision {}", earlier.revision);
+  shard_.get_store().overwrite_records(kService, {earlier});
 }
 
 void FaultSchedule::restore_store_of_stopped_shard(std::size_t node_index) {
-  const std::vector<ShardRecord>& records = shard_.get_written_records();
-  const ShardRecord earlier = records[random_.draw_integer(0, records.size() - 1)];
-  const auto has_moved = [&](const ShardRecord& record) { return record.addresses != earlier.addresses; };
-  if (has_store_lost_data_ || !shard_.is_healthy() || std::ranges::any_of(records, has_moved)) return;
+  damage_store(node_index);
   if (copies_files_) restore_directories(node_index);
   for (std::size_t index = 0; index < kNodeCount; ++index) stop_process(index);
-  has_store_lost_data_ = was_store_restored_offline_ = true;
-  shard_.print_trace("the store is restored to revision {}", earlier.revision);
-  shard_.get_store().set_records(kService, {earlier});
+}
+
+void FaultSchedule::recover_shard(std::size_t) {
+  if (!shard_.get_stored_record()) return;
+  operator_.unreachable_nodes = random_.draw_event(0.5) ? 0 : random_.draw_integer();
+  operator_.reported_loss = random_.draw_event(0.5) ? "an update is missing" : "";
+  // An operator who accepts a loss at each takeover would leave little for the checks to compare.
+  const crpc_tool::RecoveryProposal proposal = crpc_tool::propose_recovery(operator_.fetch_report());
+  if (proposal.plan.is_lossless || random_.draw_event(0.3)) operator_.execute_proposal(proposal);
+  operator_.unreachable_nodes.reset();
+  operator_.reported_loss.clear();
 }
 
 void FaultSchedule::roll_back_store(std::size_t) {
@@ -364,15 +388,16 @@ void FaultSchedule::request_handover(std::size_t) {
 
 void FaultSchedule::request_leave(std::size_t node_index) {
   SimulatedProcess* process = shard_.get_process(node_index);
-  if (process == nullptr || has_store_lost_data_) return;
+  if (process == nullptr || needs_record_witness_) return;
   shard_.print_trace("{} asks to leave", get_node_name(node_index));
   requested_leaver_ids_.insert(process->get_id());
   process->get_consensus().request_leave();
 }
 
 void FaultSchedule::replace_address(std::size_t) {
-  if (has_store_lost_data_) return;
-  ShardAddresses addresses = shard_.get_written_records().back().addresses;
+  const std::optional<ShardRecord> record = shard_.get_stored_record();
+  if (!record || needs_record_witness_) return;
+  ShardAddresses addresses = record->addresses;
   for (std::uint64_t count = random_.draw_integer(1, 8); count > 0; --count) {
     const Address address = get_node_address(random_.draw_integer(0, kNodeCount - 1));
     if (std::ranges::count(addresses, address) == 0)
@@ -388,7 +413,7 @@ void FaultSchedule::slow_disk(std::size_t node_index) {
 }
 
 void FaultSchedule::fill_disk(std::size_t node_index) {
-  if (has_store_lost_data_ || std::exchange(is_held_down_[node_index], true)) return;
+  if (needs_record_witness_ || std::exchange(is_held_down_[node_index], true)) return;
   shard_.print_trace("the disk of {} is full", get_node_name(node_index));
   SimulatedDisk& disk = shard_.get_disk(node_index);
   disk.set_capacity(disk.get_file_system().get_used_bytes() + random_.draw_integer(0, 200));
@@ -404,7 +429,7 @@ void FaultSchedule::save_disk_image(std::size_t node_index) {
 }
 
 void FaultSchedule::erase_disk(std::size_t node_index) {
-  if (has_store_lost_data_) return;
+  if (needs_record_witness_) return;
   shard_.print_trace("the disk of {} is erased", get_node_name(node_index));
   shard_.get_disk(node_index).erase();
   stop_process(node_index);
@@ -412,7 +437,7 @@ void FaultSchedule::erase_disk(std::size_t node_index) {
 
 void FaultSchedule::restore_disk_image(std::size_t node_index) {
   if (!disk_images_[node_index]) return save_disk_image(node_index);
-  if (has_store_lost_data_ || (!copies_files_ && std::exchange(has_outdated_disk_, true))) return;
+  if (needs_record_witness_ || (!copies_files_ && std::exchange(has_outdated_disk_, true))) return;
   shard_.print_trace("the disk of {} is outdated", get_node_name(node_index));
   SimulatedDisk& disk = shard_.get_disk(node_index);
   copies_files_ ? disk.restore_image(*disk_images_[node_index])
@@ -431,7 +456,7 @@ void FaultSchedule::restore_directories(std::size_t) {
 
 void FaultSchedule::stop_primary_cleanly(std::size_t node_index) {
   const std::optional<std::size_t> primary = shard_.find_primary();
-  if (!primary || has_store_lost_data_) return;
+  if (!primary || needs_record_witness_) return;
   shard_.get_process(*primary)->store_final_commit();
   stop_process(*primary);
   if (copies_files_ && random_.draw_event(0.7)) restore_directories(node_index);

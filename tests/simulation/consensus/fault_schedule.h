@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "simulation/consensus/simulated_shard.h"
+#include "simulation/consensus/simulated_operator.h"
 
 namespace crpc::replication::detail::simulation {
 
@@ -15,12 +15,12 @@ namespace crpc::replication::detail::simulation {
 /// often, because a bug that needs three faults of one kind hides in an even mixture.
 class FaultSchedule {
  public:
-  explicit FaultSchedule(SimulatedShard& shard);
+  FaultSchedule(SimulatedShard& shard, SimulatedOperator& shard_operator);
 
-  /// Whether the store was emptied, restored or created anew.
+  /// Whether the store was emptied, restored, rolled back or created anew since the last record_health.
   bool has_store_lost_data() const { return has_store_lost_data_; }
-  /// Whether that happened while no process ran, so that a recovery may lose entries.
-  bool was_store_restored_offline() const { return was_store_restored_offline_; }
+  /// The shard is healthy and its store is current, so it tolerates another rolled-back disk or store.
+  void record_health();
   void start_faults();
   /// Replaces the kinds of fault with moves, partitions and crashes, and with one rollback of the store's
   /// disks to any record from now on. The shard need not continue after that.
@@ -43,6 +43,7 @@ class FaultSchedule {
   void stop_process(std::size_t node_index);
   void stop_leavers();
   bool is_last_majority(std::size_t node_index);
+  ShardRecord draw_written_record();
 
   void crash_process(std::size_t node_index);
   void crash_unless_deposed_primary_runs(std::size_t node_index);
@@ -55,6 +56,7 @@ class FaultSchedule {
   void disconnect_store(std::size_t node_index);
   void stop_store(std::size_t node_index);
   void damage_store(std::size_t node_index);
+  void roll_back_store_of_healthy_shard(std::size_t node_index);
   void roll_back_store(std::size_t node_index);
   void change_clock(std::size_t node_index);
   void request_handover(std::size_t node_index);
@@ -68,8 +70,10 @@ class FaultSchedule {
   void restore_directories(std::size_t node_index);
   void stop_primary_cleanly(std::size_t node_index);
   void restore_store_of_stopped_shard(std::size_t node_index);
+  void recover_shard(std::size_t node_index);
 
   SimulatedShard& shard_;
+  SimulatedOperator& operator_;
   FaultGenerator& random_;
   const Duration election_timeout_;
   /// A kind appears as often as its weight.
@@ -88,9 +92,10 @@ class FaultSchedule {
   bool copies_files_ = false;
   bool has_outdated_disk_ = false;
   bool has_store_lost_data_ = false;
-  bool was_store_restored_offline_ = false;
-  /// A rollback of the store's disks goes unnoticed if no process remembers its record.
-  bool has_stopped_after_store_loss_ = false;
+  /// A rollback of the store's disks goes unnoticed if no process remembers its record, so at most one
+  /// process stops until it is repaired, and none loses its data.
+  bool needs_record_witness_ = false;
+  bool has_stopped_record_witness_ = false;
   /// Of the first written record that roll_back_store may choose.
   std::size_t first_rollback_index_ = 0;
   bool has_rolled_back_store_ = false;

@@ -35,34 +35,38 @@ class SeedRun {
       : shard_(seed, options),
         random_(shard_.get_random()),
         timeout_(options.consensus.election_timeout),
-        mean_call_gap_(milliseconds(4 << random_.draw_integer(0, 3))),
-        recovery_slot_(random_.draw_integer(0, kReplicaCount - 1)) {}
+        mean_call_gap_(milliseconds(4 << random_.draw_integer(0, 3))) {}
 
   SeedResult run_seed() {
     SeedResult result;
     try {
       if (random_.draw_event(0.9)) create_shard();
-      faults_.emplace(shard_);
+      faults_.emplace(shard_, operator_);
       schedule_call();
       schedule_supervision();
-      // Some recoveries happen under further faults.
+      // Some recoveries happen under further faults, and a shard that has had one may get another.
       do {
         faults_->start_faults();
         shard_.get_events().run_for(timeout_ * random_.draw_integer(6, 36));
         faults_->end_faults();
-      } while (!check_liveness());
-      if (!faults_->has_store_lost_data() && random_.draw_event(0.25)) check_store_rollback();
+      } while (!check_liveness() || random_.draw_event(was_recovered() ? 0.4 : 0.1));
+      if (random_.draw_event(0.25)) check_store_rollback();
     } catch (const Violation& violation) {
-      result.violation = violation.what();
+      // Three empty replicas have started the cluster that the operator has created anew.
+      if (!shard_.has_started_other_cluster()) result.violation = violation.what();
     } catch (const Error& error) {
       result.violation = std::string("disk: ") + error.what();
     }
     result.counters = shard_.get_counters();
-    result.was_recovered = was_recovered_;
+    result.was_recovered = was_recovered();
     return result;
   }
 
  private:
+  bool was_recovered() const {
+    return get_recovery_generation(shard_.get_written_records().back().epoch) > 0;
+  }
+
   void create_shard() {
     for (std::size_t node_index = 0; node_index < kReplicaCount; ++node_index)
       shard_.start_process(node_index);
@@ -153,22 +157,19 @@ class SeedRun {
     for (int step = 1; step <= 2 * kLivenessTimeouts; ++step) {
       shard_.get_events().run_for(timeout_ / 2);
       if (counters.committed_commands > start.committed_commands &&
-          counters.answered_queries > start.answered_queries && shard_.is_healthy() && is_store_current())
+          counters.answered_queries > start.answered_queries && shard_.is_healthy() && is_store_current()) {
+        faults_->record_health();
         return true;
+      }
       if (step % (2 * kSettleTimeouts) != 0) continue;
       const std::optional<ShardRecord> record = shard_.get_stored_record();
       if (!record) {
         shard_.get_store().create_cluster(kService, {shard_.get_written_records().back().addresses});
-      } else if (faults_->was_store_restored_offline() && !is_store_repaired_) {
-        // A late change of addresses may have landed on the restored record.
-        for (const Address& address : record->addresses) shard_.start_process(get_node_index(address));
-        is_store_repaired_ = recover_shard(*record);
-      } else if (faults_->has_store_lost_data() && !is_store_repaired_ && !is_store_current()) {
-        repair_store();
-      } else if (!is_survivable(*record)) {
-        if (recover_shard(*record) && !faults_->has_store_lost_data() && random_.draw_event(0.6))
-          return false;
+        continue;
       }
+      const bool needs_recovery = (faults_->has_store_lost_data() && has_store_error()) ||
+                                  (!is_survivable(*record) && check_refusal());
+      if (needs_recovery && recover_shard() && random_.draw_event(0.6)) return false;
     }
     std::string reasons;
     visit_processes([&](SimulatedProcess& process) {
@@ -179,62 +180,49 @@ class SeedRun {
     throw Violation("liveness", "the shard is not healthy" + reasons);
   }
 
-  /// A majority is alive, so the primary or the best copy has every committed entry.
-  void repair_store() {
-    Consensus* best = nullptr;
+  bool has_store_error() {
+    bool has_error = false;
     visit_processes([&](SimulatedProcess& process) {
-      Consensus& consensus = process.get_consensus();
-      if (best == nullptr || consensus.get_status().last_position > best->get_status().last_position)
-        best = &consensus;
+      has_error |= !process.get_consensus().get_status().store_error.empty();
     });
-    if (const std::optional<std::size_t> primary = shard_.find_primary())
-      best = &shard_.get_process(*primary)->get_consensus();
-    if (best != nullptr && !best->get_status().store_error.empty())
-      is_store_repaired_ = request_recovery(*best);
+    return has_error;
   }
 
-  /// Recovers from any copy, so that the others may have committed entries that the new history lacks.
-  bool recover_shard(const ShardRecord& record) {
+  /// Returns whether each process says why the shard refuses calls.
+  bool check_refusal() {
+    bool is_silent = false;
     visit_processes([&](SimulatedProcess& process) {
       const Consensus& consensus = process.get_consensus();
-      if (consensus.is_serving() || consensus.get_status().refusal_reason.empty()) has_silent_refusal_ = true;
+      is_silent |= consensus.is_serving() || consensus.get_status().refusal_reason.empty();
     });
     // A primary of an earlier epoch serves until it reads the record.
-    if (std::exchange(has_silent_refusal_, false)) {
-      if (++silent_refusal_count_ > 3)
-        throw Violation("refusal", "a shard that cannot continue serves, or gives no reason");
-      return false;
-    }
-    silent_refusal_count_ = 0;
-    SimulatedProcess* process =
-        shard_.get_process(get_node_index(record.addresses[recovery_slot_++ % kReplicaCount]));
-    if (process == nullptr) return false;
-    if (const ConsensusStatus status = process->get_consensus().get_status(); !status.has_state) {
-      shard_.kill_process(get_node_index(status.self.address));  // As the error of request_recovery advises.
-      return false;
-    }
-    shard_.expect_lossy_recovery();
-    return request_recovery(process->get_consensus());
+    silent_refusal_count_ = is_silent ? silent_refusal_count_ + 1 : 0;
+    if (silent_refusal_count_ > 3)
+      throw Violation("refusal", "a shard that cannot continue serves, or gives no reason");
+    return !is_silent;
   }
 
-  bool request_recovery(Consensus& consensus) {
-    const std::string error = consensus.request_recovery();
-    shard_.print_trace("{} is told to recover: {}",
-                       get_node_name(get_node_index(consensus.get_status().self.address)), error);
-    was_recovered_ |= error.empty();
-    return error.empty();
+  /// The tool may miss some copies, so that those have committed entries that the new history lacks.
+  bool recover_shard() {
+    operator_.unreachable_nodes = random_.draw_event(0.6) ? 0 : random_.draw_integer();
+    const crpc_tool::ShardReport report = operator_.fetch_report();
+    operator_.unreachable_nodes.reset();
+    const crpc_tool::RecoveryProposal proposal = crpc_tool::propose_recovery(report);
+    operator_.check_proposal(proposal);
+    if (report.find_best_copy() == nullptr) {
+      // A process that has read a part of a snapshot gets its state back by a restart.
+      for (const crpc_tool::ReplicaReport& replica : report.replicas)
+        if (replica.status) shard_.kill_process(get_node_index(replica.address));
+    }
+    return operator_.execute_proposal(proposal).empty();
   }
 
   SimulatedShard shard_;
   FaultGenerator& random_;
   const Duration timeout_;
   const Duration mean_call_gap_;
-  std::size_t recovery_slot_;
+  SimulatedOperator operator_{shard_};
   std::optional<FaultSchedule> faults_;
-
-  bool was_recovered_ = false;
-  bool is_store_repaired_ = false;
-  bool has_silent_refusal_ = false;
   int silent_refusal_count_ = 0;
 };
 

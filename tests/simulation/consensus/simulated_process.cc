@@ -32,6 +32,8 @@ SimulatedProcess::SimulatedProcess(SimulatedShard& shard, std::size_t node_index
   ConsensusOptions options = shard.get_options().consensus;
   options.address = get_node_address(node_index);
   options.member_id = id;
+  if (const std::optional<ShardRecord> record = shard.get_stored_record())
+    options.shard_count = record->shard_count;
   consensus_.emplace(options, *this, storage_.get(), read_clock());
   wake();
 }

@@ -148,6 +148,12 @@ void SimulatedShard::set_addresses(const ShardAddresses& addresses) {
   operator_store_->compare_and_swap(kService, *record, replacement, [](const StoreReply&) {});
 }
 
+void SimulatedShard::forget_history() {
+  written_records_.resize(1);
+  current_members_ = {};
+  checker_ = {};
+}
+
 void SimulatedShard::send_request(std::size_t sender_index, std::size_t receiver_index, Lane lane,
                                   const Buffer& request) {
   counters_.request_bytes[static_cast<std::size_t>(lane)] += request.size();
@@ -235,15 +241,16 @@ void SimulatedShard::check_majority() {
 void SimulatedShard::observe_write(const ShardRecord& record) {
   print_trace("record {}: {}", record.revision, RecordText{record});
   const ShardRecord& previous = written_records_.back();
-  // A restored store accepts late copies of earlier swaps.
+  // No process may act on a record from before a restore.
+  if (record.store_id != store_.get_store_id()) return;
+  has_started_other_cluster_ |= record.cluster_id != previous.cluster_id && record.epoch > 0;
+  // A rolled-back store accepts late copies of earlier swaps.
   if (std::pair(record.epoch, record.revision) <= std::pair(previous.epoch, previous.revision)) return;
-  // Such a copy of a takeover has a higher epoch, but the members of the restored record.
-  const bool is_late_takeover = record.revision <= previous.revision &&
-                                std::ranges::count(record.members, MemberId{0}, &Member::id) <= 1;
-  const bool changes_members = record.members != previous.members && !is_late_takeover;
-  if (changes_members) current_members_ = record.members;
-  const bool is_recovery = record.epoch > previous.epoch && changes_members && previous.epoch > 0;
-  if (is_recovery && std::exchange(expects_loss_, false)) checker_.accept_loss(record.epoch);
+  const bool is_recovery = get_recovery_generation(record.epoch) > get_recovery_generation(previous.epoch);
+  // Such a copy of a takeover has a higher epoch, but the members of the rolled-back record.
+  if (is_recovery || record.revision > previous.revision) current_members_ = record.members;
+  if (is_recovery && (std::exchange(expects_loss_, false) || accepted_losses_[record.primary.id]))
+    checker_.accept_loss(record.epoch);
   if (record.epoch == previous.epoch && record.members != previous.members) ++counters_.member_changes;
   written_records_.push_back(record);
   check_majority();

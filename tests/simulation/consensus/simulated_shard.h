@@ -112,6 +112,12 @@ class SimulatedShard {
   void set_addresses(const ShardAddresses& addresses);
   /// The checker accepts a loss when the next recovery's record is written.
   void expect_lossy_recovery() { expects_loss_ = true; }
+  /// The same, only for a recovery from the process `id`.
+  void set_loss_accepted(MemberId id, bool is_accepted) { accepted_losses_[id] = is_accepted; }
+  /// Whether a record that was created anew has got members without the shard's data.
+  bool has_started_other_cluster() const { return has_started_other_cluster_; }
+  /// For a recovery whose epoch may be below those of the history that it discards.
+  void forget_history();
   /// For a store whose records may continue two histories, so that no one set of members is the shard's.
   void end_majority_checks() { checks_majority_ = false; }
   void set_event_observer(std::function<void(ShardEvent, std::size_t node_index)> observer) {
@@ -160,6 +166,8 @@ class SimulatedShard {
   /// A majority of these must have stored each committed entry.
   std::array<Member, kReplicaCount> current_members_{};
   bool expects_loss_ = false;
+  std::map<MemberId, bool> accepted_losses_;
+  bool has_started_other_cluster_ = false;
   bool checks_majority_ = true;
   std::vector<SimulatedDisk> disks_;
   std::array<std::array<std::array<int, 3>, kNodeCount>, kNodeCount> block_counts_{};

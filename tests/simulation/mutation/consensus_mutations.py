@@ -149,7 +149,7 @@ CONSENSUS_MUTATIONS = [
     expect_violation("restored-record-is-used", LOSS + "|two-primaries", "record->store_id != reply.store_id",
                      "false"),
     expect_test_failure("recovery-loses-to-late-swap", "RecoveryOutlastsALateSwapOnTheRestoredRecord",
-                        "*stored != recovery_->expected", "false"),
+                        "pending_.reset();\n  send_swap();", "pending_.reset();"),
     expect_test_failure("cold-start-without-vote", "SlowColdStartIsNotInterruptedByAnother",
                         "!response.agrees", "false"),
     expect_violation("only-members-take-over", "liveness", "may_take_over(*record, process_.self)",

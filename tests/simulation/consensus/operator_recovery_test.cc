@@ -1,0 +1,306 @@
+// Recoveries through the logic of the crpc tool, after restores and moves.
+
+#include "simulation/consensus/recovery_fixture.h"
+#include "simulation/consensus/simulated_operator.h"
+
+namespace crpc::replication::detail::simulation {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::Contains;
+
+class OperatorRecoveryTest : public ShardRecoveryTest {
+ protected:
+  struct Backup {
+    ShardRecord record;
+    std::vector<DiskImage> images;
+  };
+
+  void start_operated_shard() {
+    options.has_disks = true;
+    start_shard();
+    tool.emplace(*shard);
+  }
+  ShardRecord get_record() { return shard->get_stored_record().value(); }
+  crpc_tool::RecoveryProposal propose_recovery() { return crpc_tool::propose_recovery(tool->fetch_report()); }
+  static ShardAddresses make_addresses(std::size_t first, std::size_t second, std::size_t third) {
+    return {get_node_address(first), get_node_address(second), get_node_address(third)};
+  }
+  void restore_store(const ShardRecord& record) {
+    shard->get_store().set_records(kService, {record});
+    run_for(seconds(2));
+  }
+  void recover_shard() {
+    const std::uint64_t generation = get_recovery_generation(get_record().epoch);
+    ASSERT_EQ(tool->recover_shard(), "");
+    wait_until([&] { return get_recovery_generation(get_record().epoch) > generation; });
+    run_for(milliseconds(100));
+  }
+  /// C stays down with its own directory.
+  void restore_backup_on_two_nodes(const Backup& backup) {
+    cut_all_power();
+    for (const std::size_t node_index : {kA, kB}) {
+      shard->get_disk(node_index).restore_image(backup.images[node_index]);
+      shard->start_process(node_index);
+    }
+    restore_store(backup.record);
+    shard->forget_history();
+    recover_shard();
+  }
+  void finish_move(std::size_t first, std::size_t second, std::size_t third) {
+    move_shard(first, second, third);
+    wait_until([&] {
+      return std::ranges::equal(get_record().members, make_addresses(first, second, third), {},
+                                &Member::address);
+    });
+    expect_convergence();
+  }
+  /// Moves the shard to C, D and E. A and B are stopped, and the store is restored to a record with A, B and
+  /// C.
+  void lose_record_of_move() {
+    const ShardRecord earlier = get_record();
+    finish_move(kD, kE, kC);
+    for (const std::size_t node_index : {kA, kB}) shard->kill_process(node_index);
+    get_consensus(wait_for_primary()).request_handover(get_node_address(kD));
+    wait_until([&] { return shard->find_primary() == kD; });
+    expect_convergence();
+    restore_store(earlier);
+  }
+
+  std::optional<SimulatedOperator> tool;
+};
+
+TEST_F(OperatorRecoveryTest, RepeatedRecoveryOfOneBackupHasAnotherEpochEvenAtTheSameTime) {
+  start_operated_shard();
+  const Backup backup{get_record(), save_all_disks()};
+  std::set<Epoch> epochs;
+  for (std::size_t count = 1; count <= 5; ++count) {
+    tool->unix_seconds = 0;
+    restore_backup_on_two_nodes(backup);
+    epochs.insert(get_record().epoch);
+    EXPECT_EQ(epochs.size(), count);
+  }
+}
+
+TEST_F(OperatorRecoveryTest, ReplicaOfADiscardedRecoveryGetsASnapshot) {
+  start_operated_shard();
+  const Backup backup{get_record(), save_all_disks()};
+  for (int count = 0; count < 2; ++count) {
+    restore_store(get_record());
+    recover_shard();
+    expect_convergence();
+  }
+  restore_backup_on_two_nodes(backup);
+  commit_command();
+  const Epoch epoch = get_record().epoch;
+  shard->start_process(kC);
+  expect_convergence();
+  EXPECT_EQ(get_status(kC).epoch, epoch);
+}
+
+TEST_F(OperatorRecoveryTest, ToolNamesTheCopyOfARecoveryWhoseClockWasBehind) {
+  start_operated_shard();
+  const Backup backup{get_record(), save_all_disks()};
+  restore_store(backup.record);
+  recover_shard();
+  expect_convergence();
+  tool->unix_seconds -= 3600;
+  restore_backup_on_two_nodes(backup);
+  run_for(seconds(1));
+  shard->start_process(kC);
+  run_for(seconds(2));
+  EXPECT_EQ(shard->find_primary(), std::nullopt);
+  EXPECT_THAT(propose_recovery().possibly_better_copies, Contains(get_node_address(kA)));
+  shard->kill_process(kC);
+  recover_shard();
+  shard->start_process(kC);
+  expect_convergence();
+}
+
+TEST_F(OperatorRecoveryTest, ToolFindsThePrimaryAtAnAddressThatTheStoreHasLost) {
+  start_operated_shard();
+  lose_record_of_move();
+  const crpc_tool::RecoveryProposal proposal = propose_recovery();
+  EXPECT_EQ(proposal.source, get_node_address(kD));
+  EXPECT_EQ(proposal.confirmation, "none");
+  EXPECT_THAT(proposal.description, HasSubstr("replaces 127.0.0.1:7400"));
+  recover_shard();
+  EXPECT_THAT(get_record().addresses, ::testing::UnorderedElementsAreArray(make_addresses(kC, kD, kE)));
+  expect_convergence();
+}
+
+TEST_F(OperatorRecoveryTest, RestartedFormerMemberLeadsTheToolToThePrimary) {
+  start_operated_shard();
+  lose_record_of_move();
+  shard->kill_process(kC);
+  shard->start_process(kA);
+  run_for(seconds(1));
+  EXPECT_THAT(get_consensus(kA).request_recovery(), HasSubstr("has the primary 127.0.0.1:7403"));
+  EXPECT_EQ(propose_recovery().source, get_node_address(kD));
+}
+
+TEST_F(OperatorRecoveryTest, RestartedFormerMemberLeadsTheToolToTheLastBackup) {
+  start_operated_shard();
+  lose_record_of_move();
+  for (const std::size_t node_index : {kC, kD}) shard->kill_process(node_index);
+  shard->start_process(kA);
+  run_for(seconds(1));
+  const crpc_tool::RecoveryProposal proposal = propose_recovery();
+  EXPECT_EQ(proposal.source, get_node_address(kE));
+  EXPECT_THAT(proposal.possibly_better_copies, Contains(get_node_address(kD)));
+}
+
+TEST_F(OperatorRecoveryTest, FormerMemberRefusesARecoveryWithoutAPlan) {
+  start_operated_shard();
+  const ShardRecord earlier = get_record();
+  finish_move(kD, kB, kC);
+  run_for(seconds(2));
+  shard->block_node(kA, 1);
+  restore_store(earlier);
+  EXPECT_THAT(get_consensus(kA).request_recovery(), HasSubstr("the shard has run at 127.0.0.1:7403"));
+}
+
+TEST_F(OperatorRecoveryTest, RecoveryKeepsTheAddressesThatTheOperatorHasJustWritten) {
+  start_operated_shard();
+  const ShardRecord earlier = get_record();
+  run_load(seconds(4), milliseconds(50));
+  for (const std::size_t node_index : {kB, kC}) cut_power(node_index);
+  restore_store(earlier);
+  move_shard(kA, kD, kE);
+  wait_until([&] { return get_record().addresses == make_addresses(kA, kD, kE); });
+  ASSERT_LT(get_record().revision, get_consensus(kA).get_record()->revision);
+  recover_shard();
+  EXPECT_EQ(get_record().addresses, make_addresses(kA, kD, kE));
+  expect_convergence();
+}
+
+TEST_F(OperatorRecoveryTest, RecoveryUndoesNoReplacementAfterTheProposal) {
+  start_operated_shard();
+  restore_store(get_record());
+  const crpc_tool::RecoveryProposal proposal = propose_recovery();
+  shard->set_addresses(make_addresses(kA, kB, kD));
+  run_for(seconds(2));
+  tool->execute_proposal(proposal);
+  run_for(seconds(2));
+  EXPECT_EQ(get_record().addresses, make_addresses(kA, kB, kD));
+}
+
+TEST_F(OperatorRecoveryTest, LosslessRecoveryIsRefusedOnceThePrimaryHasStoppedServing) {
+  start_operated_shard();
+  restore_store(get_record());
+  const crpc_tool::RecoveryProposal proposal = propose_recovery();
+  shard->block_node(kA, 1);
+  run_for(seconds(1));
+  EXPECT_THAT(tool->execute_proposal(proposal), HasSubstr("no longer serves"));
+}
+
+TEST_F(OperatorRecoveryTest, DeposedPrimaryAddsNoMemberOnARestoredRecord) {
+  start_shard();
+  const ShardRecord earlier = get_record();
+  shard->block_node(kA, 1);
+  shard->get_process(kA)->pause_for(seconds(1));
+  wait_until([&] { return shard->find_primary() != kA; });
+  commit_command();
+  // A has not read the store since its pause began, and only an empty process answers it.
+  shard->get_store().set_records(kService, {earlier});
+  shard->kill_process(kC);
+  restart_process(kB);
+  shard->block_node(kA, -1);
+  run_load(seconds(3), milliseconds(5));
+  EXPECT_EQ(get_consensus(kA).get_record()->members, earlier.members);
+}
+
+TEST_F(OperatorRecoveryTest, ReportedLossAllowsARecoveryThatKeepsTheMembers) {
+  start_operated_shard();
+  EXPECT_THAT(tool->recover_shard(), HasSubstr("needs no recovery"));
+  tool->reported_loss = "an update is missing";
+  EXPECT_EQ(propose_recovery().confirmation, "reported");
+  const ShardRecord earlier = get_record();
+  recover_shard();
+  EXPECT_EQ(get_record().members, earlier.members);
+  expect_convergence();
+}
+
+TEST_F(OperatorRecoveryTest, ToolAsksTheNextMembers) {
+  start_operated_shard();
+  ShardRecord record = get_record();
+  record.next_members = record.members;
+  record.next_members[2].address = get_node_address(kE);
+  EXPECT_THAT(crpc_tool::list_record_addresses(record), Contains(get_node_address(kE)));
+}
+
+class ForeignDirectoryTest : public OperatorRecoveryTest {
+ protected:
+  /// Stops the shard and creates its record anew. C gets a longer log of another cluster.
+  void lose_store_and_exchange_directory() {
+    SimulatedShard other(2, {.has_disks = true});
+    for (const std::size_t node_index : {kA, kB, kC}) other.start_process(node_index);
+    for (int count = 0; count < 20; ++count) {
+      other.get_events().run_for(milliseconds(50));
+      other.get_process(kA)->submit_command(8);
+    }
+    start_operated_shard();
+    cluster_id = get_record().cluster_id;
+    own_image = shard->get_disk(kC).save_image();
+    cut_all_power();
+    shard->get_disk(kC).restore_image(other.get_disk(kC).save_image());
+    shard->get_store().create_cluster(kService, {get_record().addresses});
+  }
+  void expect_recovery_on_own_directories() {
+    shard->kill_process(kC);
+    shard->get_disk(kC).restore_image(own_image.value());
+    start_all_processes();
+    run_for(seconds(2));
+    recover_shard();
+    EXPECT_EQ(get_record().cluster_id, cluster_id);
+    expect_convergence();
+  }
+
+  ClusterId cluster_id = 0;
+  std::optional<DiskImage> own_image;
+};
+
+TEST_F(ForeignDirectoryTest, ToolRefusesCopiesOfDifferentClusters) {
+  lose_store_and_exchange_directory();
+  start_all_processes();
+  run_for(seconds(1));
+  EXPECT_THAT(tool->recover_shard(), AllOf(HasSubstr("different clusters"), HasSubstr("at 127.0.0.1:7402")));
+  expect_recovery_on_own_directories();
+}
+
+TEST_F(ForeignDirectoryTest, RecoveryFromAForeignCopyCanBeRepeatedUntilItCommits) {
+  lose_store_and_exchange_directory();
+  shard->start_process(kC);
+  run_for(seconds(1));
+  recover_shard();
+  ASSERT_NE(get_record().cluster_id, cluster_id);
+  expect_recovery_on_own_directories();
+}
+
+TEST_F(OperatorRecoveryTest, DirectoryRejectsAnotherShardCount) {
+  start_operated_shard();
+  cut_all_power();
+  shard->get_store().create_cluster(kService, {get_record().addresses, make_addresses(kD, kE, kE + 1)});
+  start_all_processes();
+  run_for(seconds(1));
+  EXPECT_THAT(get_status(kA).refusal_reason,
+              HasSubstr("a shard count of 1, but the store's record has one of 2"));
+  EXPECT_THAT(tool->recover_shard(), HasSubstr("no replica with a usable copy"));
+
+  cut_all_power();
+  shard->get_store().create_cluster(kService, {get_record().addresses});
+  start_all_processes();
+  run_for(seconds(1));
+  recover_shard();
+  expect_convergence();
+}
+
+TEST_F(OperatorRecoveryTest, RunningReplicaRefusesARecordWithAnotherShardCount) {
+  start_operated_shard();
+  shard->get_store().create_cluster(kService, {get_record().addresses, make_addresses(kD, kE, kE + 1)});
+  run_for(seconds(2));
+  EXPECT_THAT(tool->recover_shard(), HasSubstr("has a shard count of 2"));
+}
+
+}  // namespace
+}  // namespace crpc::replication::detail::simulation

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+#include <string>
+
+#include "recovery_proposal.h"
+#include "simulation/consensus/simulated_shard.h"
+
+namespace crpc::replication::detail::simulation {
+
+/// Runs the logic of `crpc shard recover` on a SimulatedShard, and confirms whatever it proposes.
+class SimulatedOperator {
+ public:
+  explicit SimulatedOperator(SimulatedShard& shard) : shard_(shard) {}
+
+  /// The store must have a record. A paused process does not answer.
+  crpc_tool::ShardReport fetch_report() const;
+  /// Returns why the tool or the replica has refused, or an empty string.
+  std::string execute_proposal(const crpc_tool::RecoveryProposal& proposal);
+  std::string recover_shard() { return execute_proposal(crpc_tool::propose_recovery(fetch_report())); }
+  /// Throws Violation if a running process has a better copy than the source, and the proposal names none.
+  void check_proposal(const crpc_tool::RecoveryProposal& proposal) const;
+
+  /// The nodes that the tool cannot reach.
+  std::bitset<kNodeCount> unreachable_nodes;
+  /// Each replica reports it as ReplicaStatus::reported_loss.
+  std::string reported_loss;
+  /// The wall clock at the next recovery, which takes a second.
+  std::uint64_t unix_seconds = 1'800'000'000;
+
+ private:
+  SimulatedShard& shard_;
+};
+
+}  // namespace crpc::replication::detail::simulation
