@@ -12,8 +12,9 @@ constexpr Duration kFirstHelloInterval = std::chrono::milliseconds(2);
 constexpr std::uint32_t kMaxEvictionExponent = 7;
 /// Enough for another key and a retry token. Further requests, as from servers that disagree, back off.
 constexpr std::uint8_t kMaxImmediateRetryCount = 4;
-/// Allows for loss. A server of this version reports each query as a security event.
-constexpr std::uint32_t kMaxVersionQueryCount = 3;
+/// Protocol 2 reads the low byte of Hello::client_id as feature flags. This one makes its key rejections
+/// state a range of key ids in Notice::incarnation, which is zero in those of later versions.
+constexpr std::uint64_t kKeyRangeFlag = 0x10;
 
 /// Returns `key_id` if the client offers it, and otherwise its first key.
 KeyId select_offered_key(const KeyRing& key_ring, KeyId key_id) {
@@ -33,7 +34,7 @@ void send_hello_datagram(CoreContext& context, const HandshakeId& id, KeyId key_
                     .max_message_bytes = context.options.limits.max_message_bytes,
                     .dialled_ip = route.address.ip,
                     .dialled_port = route.address.port,
-                    .client_id = context.client_id >> 40};
+                    .client_id = context.client_id >> 40 | kKeyRangeFlag};
   std::ranges::copy(context.key_ring.get_offered_key_ids(), std::back_inserter(parameters.key_ids));
   context.send_handshake_message(route.get_local_address(), route.address, hello, parameters);
 }
@@ -64,7 +65,7 @@ Handshake::Handshake(CoreContext& context, const Route& route, std::uint64_t con
 void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, Duration min_backoff,
                            TimePoint now) {
   purpose_ = purpose;
-  may_ask_version_ = unanswered_count_ < kMaxVersionQueryCount;
+  may_ask_version_ = true;
   if (!key_exchange_) {
     exchange_start_time_ = now;
     key_exchange_ = std::make_unique<KeyExchange>(context_.key_ring, get_key_id(), id_);
@@ -147,7 +148,7 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice, Duration
     case NoticeReason::kKeyNotAccepted:
       key_rejection_lifetime_ = kRefusalLifetime;
       is_server_insecure_ = (notice.value & 1) != 0;
-      if (std::exchange(may_ask_version_, false)) ask_version();
+      if (notice.incarnation != 0 && std::exchange(may_ask_version_, false)) ask_version();
       return std::nullopt;
     case NoticeReason::kUseOtherKey:
       if (notice.header.key_id != get_key_id()) restart_key_exchange(notice.header.key_id);

@@ -119,7 +119,8 @@ TEST_F(HandshakeTest, OlderServerThatLacksTheFirstKeyIsIncompatible) {
     const detail::Notice rejection{{DatagramType::kNotice, detail::kInsecureKeyId},
                                    hello.handshake,
                                    detail::NoticeReason::kKeyNotAccepted,
-                                   std::uint64_t{detail::KeyId{hello.header.key_id}} << 32};
+                                   std::uint64_t{detail::KeyId{hello.header.key_id}} << 32,
+                                   hello.client_id & 0x10};
     inject_datagram({datagram.destination, datagram.source,
                      hello.header.key_id == get_key_id(key)
                          ? seal_control(mismatch, key)
