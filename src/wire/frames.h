@@ -133,9 +133,15 @@ struct SignalFrame {
 };
 /// Only asks for an ack.
 using PingFrame = SignalFrame<FrameType::kPing>;
-using CloseFrame = SignalFrame<FrameType::kClose>;
 /// The reply to a POLL was cut short.
 using MoreOutcomesFrame = SignalFrame<FrameType::kMoreOutcomes>;
+
+struct CloseFrame {
+  static constexpr FrameType kType = FrameType::kClose;
+  /// The client will ask no server for the outcome of a call of this connection.
+  static constexpr std::uint8_t kFinalFlag = 1;
+  std::uint8_t flags;
+};
 
 /// A byte range of a response.
 struct DataFrame {

@@ -107,7 +107,7 @@ local PATH_LAYOUT = define_layout("frame_type 1, token 8")
 local CALL = "frame_type 1, sequence 6, "
 local FRAME_LAYOUTS = {
   REQUESTS = RUN_LAYOUT, ANSWERS = RUN_LAYOUT, OUTCOMES = RUN_LAYOUT,
-  PING = SIGNAL_LAYOUT, CLOSE = SIGNAL_LAYOUT, MORE_OUTCOMES = SIGNAL_LAYOUT,
+  PING = SIGNAL_LAYOUT, CLOSE = define_layout("frame_type 1, close_flags 1"), MORE_OUTCOMES = SIGNAL_LAYOUT,
   MTU_PROBE = MTU_LAYOUT, MTU_REPLY = MTU_LAYOUT,
   PATH_CHALLENGE = PATH_LAYOUT, PATH_RESPONSE = PATH_LAYOUT,
   PUSH = define_layout(CALL .. [[session 3, method 2, budget 2, request_bytes 4, metadata_bytes 2, allowance 3,

@@ -369,7 +369,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   admit_queued_calls(now);
   if (state_ == State::kRetiring && get_call_count() == 0) {
     set_state(State::kClosing);
-    link_->send_close(now);
+    link_->send_close(!has_given_up_calls_, now);
   } else if (now >= get_keepalive_time(now)) {
     if (!liveness_.has_ack()) close_abandoned_connection(peer_, get_route(), link_->incarnation, now);
     liveness_.record_keepalive();
@@ -419,7 +419,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   if (const std::optional<CallError> error = liveness_.detect_thread_failure(
           successor != nullptr && successor->is_server_answering() && successor->liveness_.has_ack());
       error && link_->exchange.is_blocking_session())
-    return close_immediately(*error, now);
+    return close_immediately(*error, false, now);
   if (liveness_.is_suspect()) link_->exchange.get_transfers().yield_response_memory();
   const bool has_waiting_call =
       link_->exchange.get_unsent_count() > 0 ||
@@ -441,7 +441,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   }
   const bool copies_frames = liveness_.record_probe();
   liveness_.schedule_probe(now);
-  if (state_ == State::kClosing) return link_->send_close(now);
+  if (state_ == State::kClosing) return link_->send_close(!has_given_up_calls_, now);
   link_->send_probe(copies_frames, now);
   if (liveness_.take_incarnation_query()) handshake_.ask_incarnation();
 }
@@ -500,6 +500,7 @@ void ClientConnection::end_repeatable_calls(TimePoint now) {
 void ClientConnection::give_up_hung_calls(TimePoint now) {
   if (state_ > State::kRetiring || !link_->exchange.has_hung_call()) return;
   start_retirement();
+  has_given_up_calls_ = true;
   link_->exchange.fail_hung_calls(
       make_give_up_error("a handler did not answer a cancelled call within the give_up_timeout of {limit} ms",
                          context_.options.tuning.give_up_timeout),
@@ -527,10 +528,10 @@ void ClientConnection::abort_connection(const CallError& error, TimePoint now) {
   link_->exchange.fail_calls(error, now);
 }
 
-void ClientConnection::close_immediately(const CallError& error, TimePoint now) {
+void ClientConnection::close_immediately(const CallError& error, bool is_final, TimePoint now) {
   // Its watermark has passed calls without an answer, so it must send nothing more.
   if (state_ == State::kClosed) return;
-  for (int count = 0; link_ && count < kFinalCloseCount; ++count) link_->send_close(now);
+  for (int count = 0; link_ && count < kFinalCloseCount; ++count) link_->send_close(is_final, now);
   abort_connection(error, now);
 }
 

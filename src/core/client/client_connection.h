@@ -168,7 +168,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// Fails the transmitted calls and returns the others to their queues.
   void abort_connection(const CallError& error, TimePoint now);
   /// Sends CLOSE and aborts the connection.
-  void close_immediately(const CallError& error, TimePoint now);
+  void close_immediately(const CallError& error, bool is_final, TimePoint now);
 
   // ConnectionScheduler maintains these.
   TimePoint wake_time = TimePoint::max();
@@ -207,6 +207,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   State state_ = State::kConnecting;
   /// The latest datagram showed it, and give_up_hung_calls has not run since.
   bool has_hung_call_ = false;
+  /// The peer's resolver may ask for their outcomes after the connection has closed.
+  bool has_given_up_calls_ = false;
   std::optional<ConnectionLink> link_;
   /// After the latest admit_queued_calls.
   std::size_t previous_call_count_ = 0;

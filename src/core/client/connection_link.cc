@@ -194,9 +194,9 @@ void ConnectionLink::send_probe(bool copies_frames, TimePoint now) {
   builder.send_batch();
 }
 
-void ConnectionLink::send_close(TimePoint now) {
+void ConnectionLink::send_close(bool is_final, TimePoint now) {
   PacketBuilder builder = begin_control_datagram(now);
-  builder.write_frame<CloseFrame>();
+  builder.write_frame<CloseFrame>(is_final ? CloseFrame::kFinalFlag : std::uint8_t{0});
   builder.send_batch();
 }
 

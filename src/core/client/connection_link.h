@@ -46,7 +46,8 @@ class ConnectionLink {
 
   /// Sends one datagram with copies of the oldest unanswered frames, or an empty one.
   void send_probe(bool copies_frames, TimePoint now);
-  void send_close(TimePoint now);
+  /// See CloseFrame::kFinalFlag.
+  void send_close(bool is_final, TimePoint now);
 
   /// Gives `call`, the next of `session`, a slot, or fails it if it cannot succeed on this connection.
   void admit_queued_call(ClientSession& session, DetachedCall& call, TimePoint now);

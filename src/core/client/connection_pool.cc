@@ -464,7 +464,8 @@ void ConnectionPool::handle_key_change(TimePoint now) {
 }
 
 void ConnectionPool::close_connections(const CallError& error, TimePoint now) {
-  connections_.visit_objects([&](ClientConnection& connection) { connection.close_immediately(error, now); });
+  connections_.visit_objects(
+      [&](ClientConnection& connection) { connection.close_immediately(error, true, now); });
   for (auto& [name, peer] : peers_) {
     if (peer.resolver) peer.resolver->fail_calls(error, now);
     queues_.fail_queued_calls(peer, error);

@@ -56,7 +56,11 @@ class CallDispatcher {
   void handle_frame(const ReleaseFrame& frame);
   void handle_frame(const PollFrame& frame) { replies_.repeat_outcomes(frame.packet_number); }
   void handle_frame(const PingFrame& /*frame*/) { get_connection().window.trim_memory(); }
-  void handle_frame(const CloseFrame& /*frame*/) { is_closed_ = true; }
+  void handle_frame(const CloseFrame& frame) {
+    is_closed_ = true;
+    if (HeldCallState* state = get_connection().held_calls.get())
+      state->is_close_final = (frame.flags & CloseFrame::kFinalFlag) != 0;
+  }
   void handle_frame(const MtuProbeFrame& frame);
   void handle_frame(const PathResponseFrame& frame);
   /// ServerEngine has handled it.

@@ -54,9 +54,9 @@ class CallHolder {
   virtual void finish_batch() = 0;
   /// Follows AnswerSignal::raise_signal. Only it may call answer_call and abort_call.
   virtual void send_answers() = 0;
-  /// A connection that has had a held call has ended, and runs no further call. Its client may still ask
-  /// another server for outcomes. Its held calls still need answer_call or abort_call.
-  virtual void handle_connection_end(std::uint64_t connection_id) = 0;
+  /// A connection that has had a held call has ended, and runs no further call. Unless `is_final`, its client
+  /// may still ask another server for outcomes. Its held calls still need answer_call or abort_call.
+  virtual void handle_connection_end(std::uint64_t connection_id, bool is_final) = 0;
 };
 
 /// The calls of one socket whose handlers have returned without an answer or a ServerCall. A held call costs
@@ -90,6 +90,8 @@ class HeldCalls {
 
   // For CallHolder::send_answers. Any order is correct; the order of hold_call takes the fewest datagrams.
 
+  /// As get_acknowledged_sequence, for any connection. Returns zero if it has ended.
+  virtual std::uint64_t find_acknowledged_sequence(std::uint64_t connection_id) = 0;
   /// Applies to the calls that follow, until send_answers returns.
   void set_stage_times(const StageTimes& times) { stage_times_ = times; }
   /// Runs `respond` as the call's handler, which it may omit if the connection has ended. The ServerCall has

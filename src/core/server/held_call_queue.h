@@ -33,6 +33,7 @@ class HeldCallQueue final : public HeldCalls {
   ServerCallId get_call_id() const override { return {replies_.get_connection()->id, call_.get_sequence()}; }
   void restore_call(ServerCall& call) override;
   std::uint64_t get_acknowledged_sequence() override;
+  std::uint64_t find_acknowledged_sequence(std::uint64_t connection_id) override;
   HeldCallId hold_call(ServerCall& call) override;
   void answer_call(HeldCallId id, const Handler& respond) override;
   void abort_call(HeldCallId id) override;

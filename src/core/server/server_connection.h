@@ -23,7 +23,7 @@ struct HeldCallState {
   HeldCallState(const HeldCallState&) = delete;
   HeldCallState& operator=(const HeldCallState&) = delete;
   ~HeldCallState() {
-    if (holder != nullptr) holder->handle_connection_end(connection_id);
+    if (holder != nullptr) holder->handle_connection_end(connection_id, is_close_final);
   }
 
   AckQueue acks;
@@ -32,6 +32,8 @@ struct HeldCallState {
   /// Null while the connection has had only withheld responses.
   CallHolder* holder = nullptr;
   std::uint64_t connection_id;
+  /// See CloseFrame::kFinalFlag.
+  bool is_close_final = false;
 };
 
 /// All that the server knows about one client. It has no state per session.

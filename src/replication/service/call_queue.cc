@@ -150,6 +150,11 @@ void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& metho
                     {&batch.queries, query_bytes + count_header_bytes(changes_query_method)});
   const Proposal::Destination* destination =
       run_prepare(call, method, proposal) ? proposal.selected_ : nullptr;
+  if (method.is_unknown_to_peer.load(std::memory_order_relaxed) && destination == &proposal.commands_)
+      [[unlikely]] {
+    call.refuse(kUnknownToPeerMessage, Status::kUnavailable);
+    destination = nullptr;
+  }
   if (destination != &proposal.commands_) batch.records.truncate(record_bytes);
   if (destination != &proposal.queries_) batch.queries.truncate(query_bytes);
   if (destination == nullptr) return;
@@ -164,7 +169,8 @@ void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& metho
     if (starts_run) {
       run_ = {.connection_id = connection_id, .first_sequence = sequence, .record_offset = record_bytes};
       store_value(batch.records.data() + record_bytes + sizeof(RecordHeader),
-                  RunHeader{sequence, socket_.get_acknowledged_sequence()});
+                  binding.handle == kNoConnection ? kRegisteredRun
+                                                  : RunHeader{sequence, socket_.get_acknowledged_sequence()});
     }
     const std::size_t body_bytes = batch.records.size() - run_.record_offset - sizeof(RecordHeader);
     store_value(batch.records.data() + run_.record_offset,
@@ -215,6 +221,30 @@ void CallQueue::submit_record(ServerCall& call, CallKind kind, RecordKind record
                    .input_bytes = static_cast<std::uint32_t>(body.size()),
                    .kind = kind,
                    .max_response_bytes = max_response_bytes});
+}
+
+bool CallQueue::try_add_record(const Binding& binding, CallKind kind, RecordKind record_kind, ByteView body) {
+  if (binding.period != context_.serving.get_period() ||
+      ring_.count_outstanding_batches() >= kMaxOperationBatches)
+    return false;
+  SocketBatch& batch = get_open_batch();
+  append_record(batch.records, record_kind, binding.handle, body);
+  batch.calls.push_back({.kind = kind});
+  run_.method = nullptr;
+  if (batch.count_input_bytes() >= kFullBatchBytes) finish_batch();
+  return true;
+}
+
+void CallQueue::log_acknowledgements() {
+  for (auto& [connection_id, binding] : bindings_) {
+    const std::uint64_t sequence = socket_.find_acknowledged_sequence(connection_id);
+    const RunHeader run{sequence, sequence};
+    if (sequence > binding.acknowledged_sequence &&
+        try_add_record(binding, CallKind::kAcknowledge, RecordKind::kCalls,
+                       std::as_bytes(std::span(&run, 1))))
+      binding.acknowledged_sequence = sequence;
+  }
+  finish_batch();
 }
 
 // The batch already has the operation, so an exception would pair the later calls with the wrong results.
@@ -276,6 +306,9 @@ void CallQueue::finish_batch() {
 }
 
 void CallQueue::send_answers() {
+  if (const std::uint64_t round = context_.serving.get_acknowledgement_round();
+      std::exchange(acknowledgement_round_, round) != round) [[unlikely]]
+    log_acknowledgements();
   if (submitted_batches_.empty()) return;
   submitted_batches_.front()->prefetch_shared_lines();
   while (ring_.reclaim_batch()) {
@@ -297,6 +330,11 @@ void CallQueue::answer_batch(const SocketBatch& batch) {
   FieldReader record_results(batch.results.get_view());
   FieldReader query_results(batch.results.get_view().subspan(batch.query_offset));
   for (const QueuedCall& call : batch.calls) {
+    if (call.kind >= CallKind::kExpire) [[unlikely]] {
+      if (call.kind == CallKind::kExpire && batch.outcome == BatchOutcome::kApplied)
+        read_result(record_results);
+      continue;
+    }
     current_call_ = &call;
     if (batch.outcome == BatchOutcome::kApplied) [[likely]] {
       current_result_ = read_result(call.kind == CallKind::kQuery ? query_results : record_results);
@@ -349,10 +387,15 @@ void CallQueue::bind_connection(ServerCall& call) {
   call.respond(encode_client_message(response));
 }
 
-void CallQueue::handle_connection_end(std::uint64_t connection_id) {
+void CallQueue::handle_connection_end(std::uint64_t connection_id, bool is_final) {
   cached_connection_id_.reset();
-  if (const auto node = bindings_.extract(connection_id))
-    context_.report_detached_handle(node.mapped().handle);
+  const auto node = bindings_.extract(connection_id);
+  if (!node) return;
+  // The record follows the connection's commands. If it is lost, so is the serving period, and the next one
+  // lets the connection expire.
+  if (is_final && try_add_record(node.mapped(), CallKind::kExpire, RecordKind::kExpire, {}))
+    return finish_batch();
+  context_.report_detached_handle(node.mapped().handle);
 }
 
 }  // namespace crpc::replication::detail

@@ -44,10 +44,20 @@ class CallQueue final : public crpc::detail::CallHolder {
 
   void finish_batch() override;
   void send_answers() override;
-  void handle_connection_end(std::uint64_t connection_id) override;
+  void handle_connection_end(std::uint64_t connection_id, bool is_final) override;
 
  private:
-  enum class CallKind : std::uint8_t { kCommand, kQuery, kOpen, kResolve, kFetch, kRelease };
+  /// The last two stand for a record without a call.
+  enum class CallKind : std::uint8_t {
+    kCommand,
+    kQuery,
+    kOpen,
+    kResolve,
+    kFetch,
+    kRelease,
+    kExpire,
+    kAcknowledge
+  };
   struct QueuedCall {
     crpc::detail::HeldCallId id = 0;
     std::uint64_t connection_id = 0;
@@ -79,6 +89,8 @@ class CallQueue final : public crpc::detail::CallHolder {
     ServingPeriod period = kNotServing;
     /// See ServingState::count_active_connection.
     std::uint64_t counted_round = 0;
+    /// The latest sequence of log_acknowledgements.
+    std::uint64_t acknowledged_sequence = 0;
   };
   /// The kCalls record at the end of the open batch.
   struct Run {
@@ -101,6 +113,10 @@ class CallQueue final : public crpc::detail::CallHolder {
   void submit_resolve_request(ServerCall& call, CallKind kind);
   void submit_record(ServerCall& call, CallKind kind, RecordKind record_kind, ConnectionHandle handle,
                      ByteView body, std::uint32_t max_response_bytes = 0);
+  /// Adds a record that no call waits for. Returns false if the binding is outdated or the ring is busy.
+  bool try_add_record(const Binding& binding, CallKind kind, RecordKind record_kind, ByteView body);
+  /// Only the next command of a connection would otherwise free its completion records.
+  void log_acknowledgements();
   void hold_call(ServerCall& call, QueuedCall queued_call) noexcept;
   /// Withdraws the last submitted batch from the ring, if the calls of the open one fit into it.
   bool try_withdraw_batch();
@@ -124,6 +140,7 @@ class CallQueue final : public crpc::detail::CallHolder {
   /// The result of the last find_binding for the open batch.
   std::optional<std::uint64_t> cached_connection_id_;
   Binding cached_binding_;
+  std::uint64_t acknowledgement_round_ = 0;
 
   /// The arguments of `answer_handler_`, which is built once.
   const SocketBatch* current_batch_ = nullptr;

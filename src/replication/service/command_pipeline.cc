@@ -22,6 +22,11 @@ constexpr std::size_t kLargeCommandLoadBytes = std::size_t{1} << 20;
 /// The processor prefetches the rest of a long batch by itself.
 constexpr std::size_t kMaxPrefetchedBytes = 2048;
 constexpr std::size_t kMaxRetainedResultBytes = 4 * kFullEntryBytes;
+/// The time of a query is at most this much before its arrival.
+constexpr Duration kMaxQueryTimeLag = std::chrono::milliseconds(1);
+/// With more completion records, the acknowledgements of idle connections are logged at this interval.
+constexpr std::size_t kMaxIdleRecordBytes = std::size_t{16} << 20;
+constexpr Duration kAcknowledgementInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -39,6 +44,8 @@ bool CommandPipeline::begin_period() {
   if (is_serving() || !consensus_.is_serving()) return false;
   period_ = ++period_count_;
   epoch_ = consensus_.get_epoch();
+  appended_time_ = query_time_ = {};
+  do_queries_read_time_ = false;
   serving_.set_history({consensus_.get_cluster_id(), epoch_});
   serving_.set_period(period_);
   return true;
@@ -127,6 +134,7 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
 }
 
 void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
+  request_acknowledgements(now);
   if (now < get_gather_time()) return;
   const std::size_t first_index = taken_batches_.size();
   const auto [record_bytes, call_count, exchange_count, is_full] = take_batches();
@@ -151,26 +159,61 @@ void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
                                             .wall_time = wall_time,
                                             .record_bytes = record_bytes,
                                             .queued_bytes = record_bytes_});
-  if (record_bytes == 0) {
+  if (record_bytes == 0 && (!do_queries_read_time_ || wall_time <= appended_time_ + kMaxQueryTimeLag)) {
     group.barrier = consensus_.start_barrier();
   } else {
-    Buffer entry(kEntryHeaderBytes + sizeof(EntryHeader) + record_bytes);
-    store_value(entry.data() + kEntryHeaderBytes,
-                EntryHeader{kEntryVersion, wall_time.time_since_epoch().count()});
-    std::byte* output = entry.data() + kEntryHeaderBytes + sizeof(EntryHeader);
-    for (auto taken = first_batch; taken != taken_batches_.end(); ++taken) {
-      const ByteBuffer& records = taken->batch->records;
-      output = std::copy_n(records.data(), records.size(), output);
-    }
-    group.index = consensus_.append_entry(std::move(entry));
+    group.index = append_entry(wall_time, batch_count, record_bytes);
   }
+}
+
+LogIndex CommandPipeline::append_entry(LogTime wall_time, std::size_t batch_count, std::size_t record_bytes) {
+  Buffer entry(kEntryHeaderBytes + sizeof(EntryHeader) + record_bytes);
+  store_value(entry.data() + kEntryHeaderBytes,
+              EntryHeader{std::max(entry_version_, state_.get_entry_version()),
+                          wall_time.time_since_epoch().count()});
+  std::byte* output = entry.data() + kEntryHeaderBytes + sizeof(EntryHeader);
+  for (auto taken = taken_batches_.end() - static_cast<std::ptrdiff_t>(batch_count);
+       taken != taken_batches_.end(); ++taken) {
+    const ByteBuffer& records = taken->batch->records;
+    output = std::copy_n(records.data(), records.size(), output);
+  }
+  appended_time_ = std::max(wall_time, state_.get_time());
+  return consensus_.append_entry(std::move(entry));
+}
+
+// Version 1 would store each acknowledgement as a run.
+void CommandPipeline::request_acknowledgements(TimePoint now) {
+  if (state_.get_record_bytes() < kMaxIdleRecordBytes || now < acknowledgement_time_ ||
+      state_.get_entry_version() == kFirstEntryVersion)
+    return;
+  acknowledgement_time_ = now + kAcknowledgementInterval;
+  serving_.start_acknowledgement_round();
+  for (BatchRing* ring : rings_) ring->return_batches();
+}
+
+bool CommandPipeline::are_queries_confirmed() {
+  const Group& group = groups_.front();
+  if (group.barrier > consensus_.get_confirmed_barrier()) return false;
+  if (group.time_index == 0) return true;
+  if (consensus_.get_status().commit_index < group.time_index) return false;
+  query_time_ = std::max(query_time_, group.wall_time);
+  return true;
+}
+
+// No command between the queries and that entry may have an earlier time, so it is the next one.
+void CommandPipeline::wait_for_logged_time() {
+  do_queries_read_time_ = true;
+  Group& group = groups_.front();
+  const auto next = std::ranges::find_if(groups_, [](const Group& other) { return other.index != 0; });
+  if (next != groups_.end()) group.wall_time = next->wall_time;
+  group.time_index = next != groups_.end() ? next->index : append_entry(group.wall_time, 0, 0);
 }
 
 bool CommandPipeline::apply_entries(TimePoint now) {
   for (time_ = now; time_ < now + kMaxApplyTime;) {
     // Later entries wait behind queries, whose barrier the same acknowledgements confirm.
     if (!groups_.empty() && groups_.front().index == 0) {
-      if (groups_.front().barrier > consensus_.get_confirmed_barrier()) return false;
+      if (!are_queries_confirmed()) return false;
       finish_group({});
     } else if (const std::optional<CommittedEntry> committed = consensus_.take_committed_entry()) {
       if (!committed->entry.payload.bytes.empty()) apply_entry(*committed);
@@ -189,7 +232,7 @@ void CommandPipeline::apply_entry(const CommittedEntry& committed) {
     finish_group(records);
   } else {
     const std::uint64_t previous_count = statistics_.commands_applied;
-    state_.apply_records(records, results_);
+    state_.apply_records_without_results(records, results_);
     results_.clear(kMaxRetainedResultBytes);
     record_speed(std::max<std::size_t>(statistics_.commands_applied - previous_count, 1));
   }
@@ -203,24 +246,34 @@ void CommandPipeline::prefetch_batch(const TakenBatch& taken) const {
 }
 
 void CommandPipeline::finish_group(ByteView records) {
-  const Group group = groups_.front();
-  groups_.pop_front();
-  call_count_ -= group.call_count;
-  record_bytes_ -= group.record_bytes;
+  Group& group = groups_.front();
+  const bool is_time_outdated = group.wall_time > std::max(query_time_, state_.get_time()) + kMaxQueryTimeLag;
   FieldReader fields(records);
   prefetch_batch(taken_batches_.front());
-  for (std::size_t remaining_count = group.batch_count; remaining_count-- > 0;) {
+  while (group.batch_count > 0) {
+    const std::size_t remaining_count = group.batch_count - 1;
     if (remaining_count > 0) prefetch_batch(taken_batches_[1]);
     CallBatch& batch = *taken_batches_.front().batch;
     state_.apply_records(fields.read_bytes(batch.records.size()), results_);
     batch.query_offset = results_.size();
     batch.stage_times = {group.gather_time, time_};
-    state_.run_queries(batch.queries.get_view(), group.wall_time, results_);
-    batch.results.append_bytes(results_.get_view());
+    if (state_.run_queries(batch.queries.get_view(), query_time_, results_) && is_time_outdated)
+        [[unlikely]] {
+      results_.clear(kMaxRetainedResultBytes);
+      if (BatchRing* ring = taken_batches_.front().ring) ring->return_batches();
+      return wait_for_logged_time();
+    }
+    // A copy of large results could fail, and stop each primary that repeats their query.
+    results_.size() > kMaxRetainedResultBytes ? std::swap(batch.results, results_)
+                                              : batch.results.append_bytes(results_.get_view());
     results_.clear(kMaxRetainedResultBytes);
+    group.batch_count = remaining_count;
     finish_oldest_batch(BatchOutcome::kApplied, remaining_count);
   }
+  call_count_ -= group.call_count;
+  record_bytes_ -= group.record_bytes;
   record_speed(group.call_count);
+  groups_.pop_front();
 }
 
 void CommandPipeline::record_speed(std::size_t call_count) {

@@ -48,6 +48,8 @@ class CommandPipeline {
   bool apply_entries(TimePoint now);
   /// Passes the waiting batches to consensus if they are due.
   void gather_batches(TimePoint now, LogTime wall_time);
+  /// States the highest version that all members apply. The version of entries never decreases.
+  void set_entry_version(std::uint64_t version) { entry_version_ = version; }
   /// True if several entries are in flight, and the recent commands cost more to send than to apply.
   bool has_large_command_load() const;
   /// Lets the sockets refuse the calls that would be late.
@@ -73,6 +75,8 @@ class CommandPipeline {
     std::size_t call_count = 0;
     LogIndex index = 0;
     BarrierId barrier = 0;
+    /// Nonzero if its queries also wait for the commit of a later entry, whose time is `wall_time`.
+    LogIndex time_index = 0;
     TimePoint gather_time;
     LogTime wall_time;
     std::size_t record_bytes = 0;
@@ -95,9 +99,16 @@ class CommandPipeline {
   Duration estimate_send_time(TimePoint now) const;
   /// Moves waiting batches to `taken_batches_` until they fill an entry.
   GroupSize take_batches();
+  /// Appends the records of the last `batch_count` taken batches.
+  LogIndex append_entry(LogTime wall_time, std::size_t batch_count, std::size_t record_bytes);
+  void request_acknowledgements(TimePoint now);
   void apply_entry(const CommittedEntry& committed);
+  /// Returns true if the queries of the oldest group, which has no entry, may run.
+  bool are_queries_confirmed();
+  /// Makes the remaining batches of the oldest group wait for an entry with a recent time.
+  void wait_for_logged_time();
   void prefetch_batch(const TakenBatch& taken) const;
-  /// `records` are those of the oldest group's entry.
+  /// `records` are those of the oldest group's entry. The group stays if it has to wait_for_logged_time.
   void finish_group(ByteView records);
   void record_speed(std::size_t call_count);
   void abandon_batches(BatchOutcome outcome);
@@ -128,6 +139,15 @@ class CommandPipeline {
   bool was_group_full_ = false;
   /// A leaky bucket, which commands fill, and which each call drains by kLargeCommandBytes.
   std::size_t large_command_bytes_ = 0;
+  std::uint64_t entry_version_ = kFirstEntryVersion;
+  /// That of the last entry that this replica has appended.
+  LogTime appended_time_{};
+  /// The time of a committed entry, which the state may not have applied yet. A query gets no later time than
+  /// the log has, because another primary's clock may be behind.
+  LogTime query_time_{};
+  /// A query of this period has read its time, so queries alone cause entries too.
+  bool do_queries_read_time_ = false;
+  TimePoint acknowledgement_time_;
   ApplySpeed speed_;
   /// The last reading of the clock in apply_entries.
   TimePoint time_;

@@ -26,7 +26,6 @@ static_assert(std::endian::native == std::endian::little);
 /// primary writes it once all three members apply it.
 inline constexpr std::uint64_t kFirstEntryVersion = 1;
 inline constexpr std::uint64_t kMaxEntryVersion = 2;
-inline constexpr std::uint64_t kEntryVersion = kFirstEntryVersion;
 
 /// Returns the size limit of a command. An entry is one message, and may have further commands.
 constexpr std::size_t compute_max_input_bytes(std::size_t max_message_bytes) {

@@ -205,6 +205,7 @@ TimePoint LogThread::advance_log(TimePoint now) {
   if (!snapshots_.is_state_lent && pipeline_.is_serving()) {
     if (ByteBuffer records = expiry_.take_due_records(state_); !records.empty())
       pipeline_.submit_records(std::move(records), {});
+    pipeline_.set_entry_version(releases_.get_entry_version());
     pipeline_.gather_batches(now, host_.get_wall_time());
     pipeline_.publish_backlog(now);
     next_time = std::min(next_time, pipeline_.get_gather_time());

@@ -36,6 +36,10 @@ ResolvedOutcome read_outcome(FieldReader& requests, FieldReader& findings, const
   const auto finding = findings.read_value<Finding>();
   if (finding == Finding::kUnknown)
     return report_unknown("the shard no longer has the outcomes of the connection");
+  if (finding == Finding::kTooLarge) {
+    return {Status::kResponseTooLarge, Execution::kExecuted, 0,
+            as_bytes("the command and its result have about 1 GiB, which no resolution can carry")};
+  }
   const bool is_recorded = finding == Finding::kRecorded;
   const ByteView input = is_recorded ? findings.read_bytes(findings.read_value<std::uint32_t>()) : ByteView();
   const Result result = is_recorded ? read_result(findings) : Result{};

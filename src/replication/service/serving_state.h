@@ -48,6 +48,10 @@ class ServingState {
       full_batch_call_count_.store(call_count, std::memory_order_relaxed);
   }
 
+  /// Each increase asks the sockets to log what their clients have acknowledged since their last commands.
+  std::uint64_t get_acknowledgement_round() const { return acknowledgement_round_.load(); }
+  void start_acknowledgement_round() { ++acknowledgement_round_; }
+
   /// These two enclose the log thread's runs of application code.
   void begin_work(TimePoint now) {
     work_start_time_.store(now, std::memory_order_relaxed);
@@ -98,6 +102,7 @@ class ServingState {
   std::atomic<Duration> backlog_{};
   std::atomic<std::size_t> full_batch_call_count_{kMaxBatchCallCount};
   std::atomic<std::uint64_t> round_{1};
+  std::atomic<std::uint64_t> acknowledgement_round_{0};
   alignas(64) std::atomic<TimePoint> work_start_time_{};
   std::atomic<TimePoint> work_end_time_{};
   alignas(64) std::atomic<std::uint64_t> active_connection_count_{0};

@@ -33,7 +33,9 @@ class EchoHolder final : public detail::CallHolder {
       aborts_calls ? socket_.abort_call(calls_.front().id) : socket_.answer_call(calls_.front().id, respond_);
     }
   }
-  void handle_connection_end(std::uint64_t /*connection_id*/) override { ++ended_connection_count; }
+  void handle_connection_end(std::uint64_t /*connection_id*/, bool /*is_final*/) override {
+    ++ended_connection_count;
+  }
 
   std::function<void()> on_batch;
   bool aborts_calls = false;
