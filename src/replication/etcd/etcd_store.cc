@@ -136,12 +136,15 @@ StoreReply parse_store_reply(const StoreRequest& request, const json& document) 
 /// Returns what should replace `identity`, given the Status of a member that has applied its last write.
 ///
 /// A restored snapshot keeps the keys and their revisions, and with the same flags also the cluster id. But
-/// its Raft log starts again at index 1.
+/// its Raft log starts again at index 1. Without a restore, each revision since that write has taken an
+/// entry.
 std::optional<StoreIdentity> renew_identity(const StoreIdentity& identity, const json& status) {
   StoreIdentity renewed{identity.id, get_cluster_id(status), parse_integer(status, "raftIndex"),
                         identity.mod_revision};
+  const std::uint64_t later_revision_count =
+      parse_integer(status.at("header"), "revision") - identity.mod_revision;
   if (identity.id == 0 || renewed.cluster_id != identity.cluster_id ||
-      renewed.raft_index <= identity.raft_index) {
+      renewed.raft_index <= identity.raft_index + later_revision_count) {
     renewed.id = crpc::detail::draw_random<StoreId>(crpc::detail::fill_from_system_entropy) | 1;
   } else if (identity.raft_index >= kMinRaftIndex && renewed.raft_index < 2 * identity.raft_index) {
     return std::nullopt;

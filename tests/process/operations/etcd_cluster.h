@@ -107,6 +107,11 @@ class EtcdCluster {
   void save_snapshot() const { run_etcdctl("snapshot save " + directory_.get_path("snapshot")); }
   /// The members keep their names, addresses and cluster id.
   void restore_snapshot() {
+    start_from_snapshot();
+    wait_until_available();
+  }
+  /// The same, without a request of crpc.
+  void start_from_snapshot() {
     for (std::size_t index = 0; index < kMemberCount; ++index) {
       kill_member(index);
       const std::string name = fmt::format("member{}", index);
@@ -118,7 +123,6 @@ class EtcdCluster {
                       addresses_[kMemberCount + index]));
     }
     for (std::size_t index = 0; index < kMemberCount; ++index) start_member(index);
-    wait_until_available();
   }
 
   void wait_until_available() const {

@@ -137,6 +137,25 @@ TEST_F(RestoredBackupTest, ReplicaOfAnotherShardStopsAShardThatStartsFromARolled
   run_load();
 }
 
+TEST(EtcdStore, WritesOfOtherProgramsHideNoRestore) {
+  EtcdCluster etcd;
+  const replication::ShardRecord record =
+      replication::create_cluster(*etcd.open_store(), "bank", make_shard_addresses(1)).at(0);
+  etcd.save_snapshot();
+  etcd.start_from_snapshot();
+  // They raise the Raft index above that of the snapshot. The first ones fail until etcd has a leader.
+  for (int write_count = 0, failure_count = 0; write_count < 80;) {
+    try {
+      etcd.run_etcdctl("put /other-program/key value");
+      ++write_count;
+    } catch (const Error& error) {
+      ASSERT_LT(++failure_count, 30) << error.what();
+    }
+  }
+  etcd.wait_until_available();
+  EXPECT_NE(read_shard(*etcd.open_store(), "bank").store_id, record.store_id);
+}
+
 TEST(EtcdStore, StoreIdSurvivesRestartsAndCompactionButNoRewrittenKey) {
   EtcdCluster etcd;
   const auto store = replication::open_store(etcd.get_location(), {.retained_revisions = 30});
