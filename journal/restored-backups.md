@@ -17,10 +17,10 @@ contents alone are those of a legal earlier state, so the evidence has to come f
 A copy has another birth time, so it gets another id without any flag. That id is stable across restarts, and enters the record when the process joins. So "is a copy" is
 simply "differs from the record", and no state has to be cleared at the right moment. The seven ways of restoring in `restored_backups_test.cc` are all refused.
 
-The marker is replaced at most every 10 ms. Doing so for each group would close that window, at four more system calls and an inode per group.
+The marker was first replaced at most every 10 ms. It is now [replaced for each group](bugs/recent-copy-undetected.md), and a second one [survives a power loss](bugs/power-loss-without-journal.md).
 
-**Moving a stopped shard** makes three copies, which must start. A primary that stops therefore writes its commit position as final. The first draft cleared that flag with the next
-epoch, and a cold start that was interrupted would then have needed an operator. Now a cold start keeps the flag until its change of members, and commits nothing before.
+**Moving a stopped shard** makes three copies. They used to start if the primary had marked its commit position as final. That [trusted the store too much](bugs/etcd-restore-hidden-by-probes.md) and
+[depended on the order of the stops](bugs/clean-stop-needs-recovery.md), so they now need a recovery.
 
 **Snapshots of a disk** keep every inode, so only the store can expose them. The position is now written once a second, in the record itself. A separate key would keep the
 revision still, but backups learn of a new revision from the next heartbeat, and a swap that fails returns the new record, so the cost is one more attempt in the rare takeover
@@ -74,6 +74,23 @@ backups may only be cut off, and then they are an ignorant majority. The recover
 
 The simulator's new phase finds the old rule's loss at seed 394. In my first version a member whose address had left the record could not be replaced there, which left 1 of 30,000 seeds without a majority.
 
+### Closed if another shard survives: a witness
+
+The argument below compares only the shard's replicas and the store. A replica of another shard that read the store before the rollback has a state that no legal history leaves.
+
+| Option | Outcome |
+|---|---|
+| Remember etcd's revision, and draw a new store id if it falls | Rejected by reasoning: the evidence does not last. A shard that starts again from its first record writes the one missing revision within 100 ms, before the witness's next read. It also covers only etcd. |
+| Ask the other shards before a first start or a cold start | Rejected: neither may wait for them, so it would only shorten the delay. |
+| Each replica lists all records | Rejected: 400 shards would read 480,000 records per second. |
+| Each replica reads the records of the next three shards in turn | Chosen. A second primary of an epoch stays visible until the next takeover, and a lower revision until the shard has written as many again. |
+
+The witness writes its evidence into the record, as a store id that does not match. So it outlasts the witness, and replicas of the previous release obey it too. The record's epoch decides who may keep serving. If the stored record
+precedes the known one, the witness writes the known one back, which deposes only earlier primaries. Otherwise someone has taken over from the rolled-back record, and it raises the epoch above both.
+
+It doubles the reads of the store in a service with several shards. It cannot prevent the answers of the first seconds, and it also stops a shard whose cold start after a rollback of the store happened to lose nothing. In a service of over
+four shards, a shard has witnesses in only three others. `WitnessTest` repeats the last two histories below with a witness, and `ReplicaOfAnotherShardStopsAShardThatStartsFromARolledBackRecord` does so with processes.
+
 ### Open: nothing that could differ is left
 
 | Test | The history without a rollback that leaves the same states |
@@ -82,4 +99,4 @@ The simulator's new phase finds the old rule's loss at seed 394. In my first ver
 | `RolledBackStoreCreatesNoShardAfterAllReplicasAreLost` | The operator has created the record, and three empty replicas now start for the first time. Nothing else has a state. Only the operator's presence or a clock would differ, and the command line creates the record first, for replicas that start at any later time. |
 | `RolledBackStoreAllowsNoRebuildByADeposedPrimary` | There was no takeover: the primary was cut off, one backup restarted without data, and the other crashed. The surviving primary must continue in that history. Waiting for the silent backup would end that, and still fail once it has restarted too. |
 
-The third was found by the new phase, at seed 200050244, and is older than the change to moves. A data directory closes it, because the restarted backup then knows the epoch.
+The tests have one shard and no client, so they have no witness. The third was found by the new phase, at seed 200050244, and is older than the change to moves. A data directory closes it, because the restarted backup then knows the epoch.
