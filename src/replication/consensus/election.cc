@@ -130,7 +130,8 @@ void Election::try_takeover(const ShardRecord& record, bool is_applying) {
     if (!response.agrees || !may_take_over(record, voter)) continue;
     const LogPosition last = response.log.get_last_position();
     if (last > own_last && !process_.log.find_fetch_index(response.log)) return;
-    const bool is_ahead = last > own_last && last.index > own_last.index + kMaxPreferredFetchCount;
+    const bool is_ahead = last > own_last && (last.index > own_last.index + kMaxPreferredFetchCount ||
+                                              process_.failed_fetch_epoch == process_.get_epoch());
     if (may_defer && response.is_standby && (is_ahead || !is_standby(is_applying))) return;
     supporters.push_back(voter);
   }

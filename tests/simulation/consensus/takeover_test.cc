@@ -125,6 +125,24 @@ TEST_F(TakeoverTest, PrimaryWhoseEntriesAreLostHandsOver) {
   expect_convergence();
 }
 
+TEST_F(TakeoverTest, CandidateWhoseFetchKeepsFailingLeavesTheTakeoverToTheBestLog) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    start_shard(seed);
+    shard->set_request_filter([](const Buffer& request) {
+      return !std::holds_alternative<agreement::FetchRequest>(
+          agreement::decode_message(request).value().body);
+    });
+    shard->block_link(kA, kC, kEntryLane, 1);
+    commit_command();
+    shard->kill_process(kA);
+    shard->get_store().set_reachable(kB, false);
+    wait_until([&] { return get_consensus(kC).get_role() == ConsensusRole::kCandidate; });
+    shard->get_store().set_reachable(kB, true);
+    EXPECT_LT(run_load(seconds(3), milliseconds(5)), seconds(2)) << seed;
+    EXPECT_EQ(shard->find_primary(), kB) << seed;
+  }
+}
+
 TEST_F(TakeoverTest, PrimaryWhoseDiskHangsHandsOver) {
   options.has_disks = true;
   options.consensus.max_log_bytes = 64 << 10;
