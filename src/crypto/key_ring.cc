@@ -67,7 +67,12 @@ struct KeyRing::State {
     return contexts.at(static_cast<std::size_t>(std::ranges::find(ids, id) - ids.begin()));
   }
 
+  std::span<const KeyId> get_ids(KeyScope scope) const {
+    return scope == KeyScope::kAllKeys ? ids : own_identity_ids;
+  }
+
   std::vector<KeyId> ids;
+  std::vector<KeyId> own_identity_ids;
   std::vector<Contexts> contexts;       ///< Parallel to `ids`.
   std::vector<std::string_view> names;  ///< Parallel to `ids`, or empty if insecure.
   /// Of the keys of all replaced rings.
@@ -79,7 +84,7 @@ KeyRing::KeyRing(const Credentials& credentials) : state_(std::make_unique<State
   [[maybe_unused]] static const bool is_loaded = NoiseHandshake({}, {}).write_message({}).has_value();
   if (credentials.is_insecure()) {
     state_->add_contexts(ClusterKey{});
-    state_->ids.push_back(kInsecureKeyId);
+    state_->ids = state_->own_identity_ids = {kInsecureKeyId};
     return;
   }
   const std::vector<ClusterKey>& keys = credentials.get_keys();
@@ -93,6 +98,7 @@ KeyRing::KeyRing(const Credentials& credentials) : state_(std::make_unique<State
                       key - keys.begin() + 1, id));
     }
     state_->ids.push_back(id);
+    if (key->name == keys.front().name) state_->own_identity_ids.push_back(id);
     state_->names.push_back(intern_text(key->name));
   }
 }
@@ -108,11 +114,14 @@ KeyRing::~KeyRing() = default;
 
 std::span<const KeyId> KeyRing::get_key_ids() const { return state_->ids; }
 
-std::span<const KeyId> KeyRing::get_offered_key_ids() const {
-  return get_key_ids().first(std::min(state_->ids.size(), kMaxOfferedKeys));
+std::span<const KeyId> KeyRing::get_offered_key_ids(KeyScope scope) const {
+  const std::span<const KeyId> ids = state_->get_ids(scope);
+  return ids.first(std::min(ids.size(), kMaxOfferedKeys));
 }
 
-bool KeyRing::has_key(KeyId id) const { return std::ranges::find(state_->ids, id) != state_->ids.end(); }
+bool KeyRing::has_key(KeyId id, KeyScope scope) const {
+  return std::ranges::count(state_->get_ids(scope), id) > 0;
+}
 
 std::string_view KeyRing::get_name(KeyId id) const {
   const auto index = static_cast<std::size_t>(std::ranges::find(state_->ids, id) - state_->ids.begin());

@@ -11,6 +11,13 @@
 
 namespace crpc::detail {
 
+/// Which of an endpoint's keys a server may prove to an outgoing connection.
+enum class KeyScope : std::uint8_t {
+  kAllKeys,
+  /// Those with the name of the first key. The other keys of a replica are those of its callers.
+  kOwnIdentity,
+};
+
 /// An endpoint's cluster keys: authenticates handshake and RESET datagrams and proves a key to a peer.
 /// With insecure credentials it holds the single id kInsecureKeyId. The const members reuse HMAC contexts,
 /// so only one thread at a time may use a ring.
@@ -26,9 +33,9 @@ class KeyRing {
 
   /// Returns the ids in the order of the credentials.
   std::span<const KeyId> get_key_ids() const;
-  /// Returns the first kMaxOfferedKeys of them. An outgoing connection uses the first that its server has.
-  std::span<const KeyId> get_offered_key_ids() const;
-  bool has_key(KeyId id) const;
+  /// Returns the first kMaxOfferedKeys of `scope`. An outgoing connection uses the first that its server has.
+  std::span<const KeyId> get_offered_key_ids(KeyScope scope = KeyScope::kAllKeys) const;
+  bool has_key(KeyId id, KeyScope scope = KeyScope::kAllKeys) const;
   /// Returns ClusterKey::name, valid until the process exits, or "" if `id` is not in the ring.
   std::string_view get_name(KeyId id) const;
   /// As get_name, but a key that only a replaced ring had keeps its last name.

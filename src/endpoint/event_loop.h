@@ -40,12 +40,14 @@ class EventLoop {
   ThreadOwnership& get_ownership() { return ownership_; }
   /// `source` outlives the last poll.
   void set_call_source(CallSource& source) { call_source_ = &source; }
-  /// See Endpoint::open_session and ClientSession::follows_redirects.
+  /// See Endpoint::open_session, and ClientSession for the last two parameters.
   std::shared_ptr<SessionBackend> open_session(const ServerName& server, const SessionOptions& options,
-                                               bool follows_redirects) {
+                                               bool follows_redirects,
+                                               KeyScope key_scope = KeyScope::kAllKeys) {
     validate_server(server);
     const auto session = std::make_shared<EndpointSession>(*this, handle_);
     session->follows_redirects = follows_redirects;
+    session->key_scope = key_scope;
     client_.open_session(session, server, options);
     const NameState* const name = NameState::find_state(server);
     if (name != nullptr && name->resolver_factory && !session->peer->resolver)

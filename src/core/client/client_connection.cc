@@ -59,7 +59,8 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
       context_(context),
       queues_(queues),
       peer_(peer),
-      handshake_(context, route_.get_route(), id, std::exchange(peer.eviction_count, 0), peer.key_id) {
+      handshake_(context, route_.get_route(), id, std::exchange(peer.eviction_count, 0), peer.key_id,
+                 peer.key_scope) {
   if (peer_.connection != nullptr) {
     peer_.parallel_connections.push_back(this);
   } else {

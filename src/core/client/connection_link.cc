@@ -26,7 +26,7 @@ ConnectionLink::ConnectionLink(CoreContext& context, CallQueues& queues, const P
       recovery(initial_rtt, flows, context.statistics),
       mtu(context, channel, context.clock->get_time()),
       scheduler(context, peer, channel, exchange, flows, recovery, mtu),
-      keys(context.key_ring, channel),
+      keys(context.key_ring, channel, peer.key_scope),
       incarnation(welcome.incarnation),
       thread_count(welcome.thread_count),
       max_slots(welcome.max_slots),

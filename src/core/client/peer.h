@@ -17,7 +17,7 @@
 #include "core/path/server_verifier.h"
 #include "crpc/detail/session_backend.h"
 #include "crpc/peer_statistics.h"
-#include "crypto/connection_keys.h"
+#include "crypto/key_ring.h"
 
 namespace crpc::detail {
 
@@ -210,6 +210,8 @@ struct alignas(64) ClientSession : SessionBackend {
   std::uint64_t pinned_incarnation = 0;
   /// Set before the session is opened. Such sessions have peers of their own, so a redirect moves no other.
   bool follows_redirects = false;
+  /// Set before the session is opened. Each scope has peers of its own.
+  KeyScope key_scope = KeyScope::kAllKeys;
   /// Of the wait from submission to the first transmission. See LoadShedder.
   QueueMonitor<2> queue_monitor;
   /// The one that this session owns or is a member of, if any.
@@ -287,6 +289,7 @@ struct Peer {
   /// The key that the next handshake tries first, or one that is not in the ring for the first of the ring.
   /// It saves the round trip in which the server names its choice.
   KeyId key_id = kInsecureKeyId;
+  KeyScope key_scope = KeyScope::kAllKeys;
   /// Of the server of the latest connection. It is set before any call is queued.
   std::shared_ptr<PeerStatistics> statistics;
 };

@@ -17,14 +17,14 @@ constexpr std::uint8_t kMaxImmediateRetryCount = 4;
 constexpr std::uint64_t kKeyRangeFlag = 0x10;
 
 /// Returns `key_id` if the client offers it, and otherwise its first key.
-KeyId select_offered_key(const KeyRing& key_ring, KeyId key_id) {
-  const std::span<const KeyId> key_ids = key_ring.get_offered_key_ids();
+KeyId select_offered_key(const KeyRing& key_ring, KeyId key_id, KeyScope scope) {
+  const std::span<const KeyId> key_ids = key_ring.get_offered_key_ids(scope);
   return std::ranges::count(key_ids, key_id) > 0 ? key_id : key_ids.front();
 }
 
 /// Adds the offered keys to `parameters`.
-void send_hello_datagram(CoreContext& context, const HandshakeId& id, KeyId key_id, const Route& route,
-                         HelloPurpose purpose, HandshakeParameters parameters) {
+void send_hello_datagram(CoreContext& context, const HandshakeId& id, KeyId key_id, KeyScope scope,
+                         const Route& route, HelloPurpose purpose, HandshakeParameters parameters) {
   const Hello hello{.header = {DatagramType::kHello, key_id},
                     .handshake = id,
                     .purpose = purpose,
@@ -35,27 +35,28 @@ void send_hello_datagram(CoreContext& context, const HandshakeId& id, KeyId key_
                     .dialled_ip = route.address.ip,
                     .dialled_port = route.address.port,
                     .client_id = context.client_id >> 40 | kKeyRangeFlag};
-  std::ranges::copy(context.key_ring.get_offered_key_ids(), std::back_inserter(parameters.key_ids));
+  std::ranges::copy(context.key_ring.get_offered_key_ids(scope), std::back_inserter(parameters.key_ids));
   context.send_handshake_message(route.get_local_address(), route.address, hello, parameters);
 }
 
 }  // namespace
 
 void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes, const Peer& peer) {
-  const KeyId key_id = select_offered_key(context.key_ring, peer.key_id);
+  const KeyId key_id = select_offered_key(context.key_ring, peer.key_id, peer.key_scope);
   for (const RouteProbe& probe : probes) {
-    send_hello_datagram(context, {peer.id, probe.nonce}, key_id, probe.route, HelloPurpose::kProbeRoute,
-                        {.service_name = peer.verifier.get_service_name()});
+    send_hello_datagram(context, {peer.id, probe.nonce}, key_id, peer.key_scope, probe.route,
+                        HelloPurpose::kProbeRoute, {.service_name = peer.verifier.get_service_name()});
   }
 }
 
 Handshake::Handshake(CoreContext& context, const Route& route, std::uint64_t connection_id,
-                     std::uint32_t eviction_count, KeyId key_id)
+                     std::uint32_t eviction_count, KeyId key_id, KeyScope key_scope)
     : context_(context),
       route_(route),
       id_{connection_id, draw_random<Nonce>(context.entropy)},
       min_backoff_exponent_(std::min(eviction_count, kMaxEvictionExponent)),
-      key_id_(key_id) {
+      key_id_(key_id),
+      key_scope_(key_scope) {
   if (eviction_count == 0) return;
   // Without a random delay and longer intervals, HELLOs would keep evicting each other's connections.
   const Duration max_delay = kFirstHelloInterval * (1 << min_backoff_exponent_);
@@ -72,7 +73,7 @@ void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, 
     key_exchange_message_ = key_exchange_->write_message(context_.entropy).value();
   }
   send_hello_datagram(
-      context_, id_, get_key_id(), route_, purpose,
+      context_, id_, get_key_id(), key_scope_, route_, purpose,
       {.key_exchange = key_exchange_message_, .service_name = service_name, .retry_token = retry_token_});
   for (std::uint8_t* lifetime :
        {&refusal_lifetime_, &key_rejection_lifetime_, &other_server_lifetime_, &busy_lifetime_}) {
@@ -93,17 +94,17 @@ void Handshake::schedule_next_hello(Duration min_backoff, TimePoint now) {
 }
 
 void Handshake::ask_incarnation() {
-  send_hello_datagram(context_, id_, get_key_id(), route_, HelloPurpose::kAskIncarnation, {});
+  send_hello_datagram(context_, id_, get_key_id(), key_scope_, route_, HelloPurpose::kAskIncarnation, {});
 }
 
 void Handshake::ask_version() {
-  for (const KeyId key_id : context_.key_ring.get_offered_key_ids()) {
+  for (const KeyId key_id : context_.key_ring.get_offered_key_ids(key_scope_)) {
     if (key_id != get_key_id())
-      send_hello_datagram(context_, id_, key_id, route_, HelloPurpose::kAskIncarnation, {});
+      send_hello_datagram(context_, id_, key_id, key_scope_, route_, HelloPurpose::kAskIncarnation, {});
   }
 }
 
-KeyId Handshake::get_key_id() const { return select_offered_key(context_.key_ring, key_id_); }
+KeyId Handshake::get_key_id() const { return select_offered_key(context_.key_ring, key_id_, key_scope_); }
 
 void Handshake::restart_key_exchange(KeyId key_id) {
   key_id_ = key_id;
@@ -215,6 +216,8 @@ CallError Handshake::explain_key_rejection() const {
     format = "the server requires a cluster key, but this endpoint is insecure";
   } else if (is_server_insecure_) {
     format = "the server is insecure, but this endpoint requires a cluster key";
+  } else if (key_scope_ == KeyScope::kOwnIdentity) {
+    format = "the server accepts none of this endpoint's cluster keys that have the name of the first";
   } else if (key_count > kMaxOfferedKeys) {
     format =
         "the server accepts none of the first {limit} of this endpoint's {value} cluster keys, and a "

@@ -39,9 +39,10 @@ class Handshake {
   /// A refusal explains timeouts until this many HELLOs have not drawn another, because its server may stop.
   static constexpr std::uint8_t kRefusalLifetime = 8;
 
-  /// `eviction_count` and `key_id` are those of the Peer. `route` outlives the handshake, and may change.
+  /// `eviction_count`, `key_id` and `key_scope` are those of the Peer. `route` outlives the handshake, and
+  /// may change.
   Handshake(CoreContext& context, const Route& route, std::uint64_t connection_id,
-            std::uint32_t eviction_count, KeyId key_id);
+            std::uint32_t eviction_count, KeyId key_id, KeyScope key_scope);
 
   TimePoint get_hello_time() const { return hello_time_; }
   /// Returns the sum of the intervals after all HELLOs so far.
@@ -112,6 +113,7 @@ class Handshake {
   std::uint32_t unanswered_count_ = 0;
   /// See Peer::key_id.
   KeyId key_id_;
+  const KeyScope key_scope_;
   /// It exists from the first HELLO to the WELCOME, so the ephemeral key does not outlive the handshake.
   std::unique_ptr<KeyExchange> key_exchange_;
   KeyExchangeMessage key_exchange_message_{};

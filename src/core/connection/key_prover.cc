@@ -4,12 +4,13 @@
 
 namespace crpc::detail {
 
-KeyProver::KeyProver(const KeyRing& key_ring, Channel& channel) : key_ring_(key_ring), channel_(channel) {
-  if (key_ring.get_offered_key_ids().size() > 1) handle_key_change(TimePoint{});
+KeyProver::KeyProver(const KeyRing& key_ring, Channel& channel, KeyScope scope)
+    : key_ring_(key_ring), channel_(channel), scope_(scope) {
+  if (key_ring.get_offered_key_ids(scope).size() > 1) handle_key_change(TimePoint{});
 }
 
 void KeyProver::handle_key_change(TimePoint idle_offer_time) {
-  needs_answer_ |= state_ == State::kOffered || !key_ring_.has_key(channel_.key_id);
+  needs_answer_ |= state_ == State::kOffered || !key_ring_.has_key(channel_.key_id, scope_);
   state_ = State::kChanged;
   offer_time_ = idle_offer_time;
 }
@@ -26,7 +27,7 @@ void KeyProver::prepare_offer() {
 }
 
 void KeyProver::write_offer(BatchWriter& writer) const {
-  const std::span<const KeyId> key_ids = key_ring_.get_offered_key_ids();
+  const std::span<const KeyId> key_ids = key_ring_.get_offered_key_ids(scope_);
   writer.append_frame<KeyOfferFrame>(key_ids.size() * sizeof(KeyProof));
   for (const KeyId id : key_ids) {
     new (writer.append_bytes(sizeof(KeyProof)))
@@ -51,7 +52,9 @@ bool KeyProver::handle_reply(const AckHeader& ack, ByteView frames) {
   needs_answer_ = false;
   is_parity_confirmed_ = true;
   offer_time_ = TimePoint::max();
-  if (!key_ring_.verify_key_proof(proof->key_id, channel_.keys, Role::kClient, proof->tag)) return false;
+  if (!key_ring_.has_key(proof->key_id, scope_) ||
+      !key_ring_.verify_key_proof(proof->key_id, channel_.keys, Role::kClient, proof->tag))
+    return false;
   channel_.key_id = proof->key_id;
   return true;
 }

@@ -13,8 +13,8 @@ namespace crpc::detail {
 /// one parity bit cannot tell apart.
 class KeyProver {
  public:
-  /// Both arguments outlive the prover. With several keys, the connection starts with an offer.
-  KeyProver(const KeyRing& key_ring, Channel& channel);
+  /// The references outlive the prover. With several keys in `scope`, the connection starts with an offer.
+  KeyProver(const KeyRing& key_ring, Channel& channel, KeyScope scope = KeyScope::kAllKeys);
 
   /// The client's keys have changed. A connection without calls sends its offer at `idle_offer_time`.
   void handle_key_change(TimePoint idle_offer_time);
@@ -41,6 +41,7 @@ class KeyProver {
 
   const KeyRing& key_ring_;
   Channel& channel_;
+  const KeyScope scope_;
   State state_ = State::kAnswered;
   /// The calls still wait after the offer has left.
   bool needs_answer_ = false;

@@ -66,8 +66,10 @@ const Session* PeerSessions::find_session(Address address, std::uint16_t log_por
       .service_name = log_port != 0 ? kLogServiceName : service_name_,
       .connection_index = lane == Lane::kSnapshot ? 1U : 0U};
   try {
-    auto backend = crpc::detail::EventLoop::get_loop(endpoint_).open_session(address, options,
-                                                                             /*follows_redirects=*/false);
+    // The endpoint also has the keys of the replica's callers, whose holders must not get the log.
+    auto backend = crpc::detail::EventLoop::get_loop(endpoint_).open_session(
+        address, options,
+        /*follows_redirects=*/false, crpc::detail::KeyScope::kOwnIdentity);
     core = &static_cast<crpc::detail::ClientSession&>(*backend);
     session = Session(std::move(backend));
   } catch (const Error& error) {
