@@ -114,6 +114,10 @@ void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const S
   peer.sessions[index] = std::move(session);
   peer.close_time = TimePoint::max();
   ++context_.statistics.client_sessions;
+  // The timer repeats the lookup. A balanced session connects only through other peers, so no WELCOME arms
+  // it.
+  if (peer.sessions[index]->is_balanced && peer.routes.has_host_name())
+    arm_peer_timer(peer, context_.clock->get_recent_time());
 }
 
 // No call refers to the session, so all of its slots are resolved and its index can be reused.

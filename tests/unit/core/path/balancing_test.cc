@@ -209,6 +209,16 @@ TEST_F(BalancingTest, NewDnsRecordsGetCalls) {
   EXPECT_EQ(arrival_counts, (Counts{100, 100, 100}));
 }
 
+TEST_F(BalancingTest, IdleSessionFollowsItsHostName) {
+  simulation.set_dns_record("bank", {addresses[0]});
+  session = client->get_endpoint().open_session(simulation.resolve_name("bank"), kBalancedSession);
+  run_load(1);
+  simulation.set_dns_record("bank", {addresses[1]});
+  simulation.run_for(16s);
+  run_load(100);
+  EXPECT_EQ(arrival_counts, (Counts{0, 100, 0}));
+}
+
 TEST_F(BalancingTest, RedirectEndsTheBalancing) {
   for (std::size_t index = 0; index < 2; ++index) {
     servers[index]->get_endpoint().register_method(
