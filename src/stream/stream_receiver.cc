@@ -79,12 +79,18 @@ void StreamReceiver::authorize_call(ServerCall& call, const KeyRing& key_ring) {
     return;
   }
   if (const auto entry = streams_.find(header->stream_id); entry != streams_.end()) {
-    Caller& owner = entry->second->owner;
+    Stream& stream = *entry->second;
+    Caller& owner = stream.owner;
     const Caller caller = Caller::from_call(call);
     if (owner.key_id != caller.key_id) owner.update_identity(key_ring);
     if (owner.is_same_caller(caller)) {
       owner = caller;
-      return;
+      stream.is_active = true;
+      // A writer has one probe outstanding, so that must not wait for a worker.
+      if (header->kind != StreamCallKind::kProbe || stream.is_ending) return;
+      const StreamPosition position = stream.applied_position;
+      lock.unlock();
+      return send_reply(call, header->stream_id, position, {StreamState::kOpen});
     }
   }
   lock.unlock();
@@ -105,13 +111,9 @@ void StreamReceiver::handle_call(ServerCall& call) {
     return send_reply(call, header.stream_id, 0, {StreamState::kNotFound});
   }
   const StreamPointer stream = entry->second;
-  stream->is_active = true;
   if (header.kind == StreamCallKind::kClose || stream->is_ending) {
     stream->waiting_calls.push_back({~StreamPosition{0}, std::move(call)});
     end_stream(lock, stream, {});
-  } else if (header.kind == StreamCallKind::kProbe) {
-    lock.unlock();
-    send_reply(call, stream->id, stream->applied_position, {StreamState::kOpen});
   } else {
     add_chunk(lock, stream, call, header.position, std::move(chunk));
   }
@@ -260,7 +262,7 @@ Task<std::optional<StreamReceiver::Ending>> StreamReceiver::apply_chunk(Stream& 
   message.position_ = stream.applied_position;
   try {
     for (std::uint64_t index = 0; index < chunk.message_count && !stream.is_ending; ++index) {
-      // Other streams, and the probes and the close of this one, need a worker too.
+      // Other streams, and the close of this one, need a worker too.
       if (is_worker_yield_due(oldest_call, slice_end)) {
         WorkerYield yield{.call = &oldest_call};
         const bool has_worker = co_await yield;
@@ -340,7 +342,7 @@ void StreamReceiver::run_idle_check(Endpoint& endpoint, const std::shared_ptr<Id
   const Duration delay = *check->due_time - now;
   lock.unlock();
   if (is_due) {
-    // A running handler may be what keeps the writer's probes from a worker.
+    // The calls that wait for a running handler may hold every slot of the writer's session.
     end_streams_if([](Stream& stream) { return !std::exchange(stream.is_active, stream.is_running); },
                    {.status = Status::kSessionReset, .error_message = "the stream reached idle_timeout"});
     lock.lock();

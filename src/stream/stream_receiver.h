@@ -25,8 +25,8 @@ class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
   StreamReceiver(StreamAcceptor acceptor, const StreamLimits& limits, TaskPoster post_task)
       : acceptor_(std::move(acceptor)), limits_(limits), post_task_(std::move(post_task)) {}
 
-  /// Answers `call` if it is malformed, or if its stream does not belong to its caller. It runs on the
-  /// endpoint thread that has received the call and owns `key_ring`.
+  /// Answers `call` if it is malformed, if its stream does not belong to its caller, or if it probes an open
+  /// stream. It runs on the endpoint thread that has received the call and owns `key_ring`.
   void authorize_call(ServerCall& call, const KeyRing& key_ring);
   /// `call` has passed authorize_call.
   void handle_call(ServerCall& call);

@@ -831,5 +831,27 @@ TEST_F(StreamTest, IdempotentSessionDoesNotRepeatAChunkAfterARestart) {
   EXPECT_EQ(format_outcomes(sync_wait(writer.wait_for_end())), "???");
 }
 
+TEST_F(StreamTest, IdleStreamOutlastsCallsThatOccupyEveryWorker) {
+  const testing::Node& server = simulation.add_service(
+      [](Server& started_server, Client& own_client) {
+        const auto block_worker = [timer_session =
+                                       own_client.open_session(started_server.get_local_address(),
+                                                               kUnnamedSession)](ServerCall call) {
+          sync_wait(when_all(sleep_for(timer_session, 5s)));
+          call.respond(ByteView{});
+        };
+        started_server.register_method(kStream + 1, block_worker, Dispatch::kWorkerPool);
+        register_stream(started_server, kStream, [](ServerCall&) { return [](StreamMessage&) {}; },
+                        {.dispatch = Dispatch::kWorkerPool}, {.idle_timeout = 1s});
+        return nullptr;
+      },
+      {.worker_thread_count = 1, .service_name = ServiceName::make_unnamed()});
+  const StreamWriter writer = open_writer(server);
+  ASSERT_TRUE(client.open_session(server).call_blocking(kStream + 1, ByteView{}, {.timeout = 10s}).is_ok());
+  simulation.run_for(1s);
+  write_texts(writer, {"a"});
+  EXPECT_EQ(format_outcomes(sync_wait(writer.close())), "A");
+}
+
 }  // namespace
 }  // namespace crpc::stream_test
