@@ -102,6 +102,7 @@ void CallExchange::release_resources(DetachedCall& call) {
 }
 
 void CallExchange::finish_call(DetachedCall& call, const Completion& completion, TimePoint now) {
+  if (completion.status == Status::kOk) track_success(call, call.sequence);
   if (completion.status == Status::kOk && !call.is_completed) transfers_.record_success(call, now);
   set_state(call, CallState::kSettling);
   calls_.release_sequence(call);
@@ -316,6 +317,7 @@ void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
     has_small_call_ = true;
     success.payload = answer.get_payload();
     Call& call = calls_.window[sequence];
+    track_success(call, sequence);
     if (!queues_.must_postpone_callback(call)) [[likely]]
       return end_call(call, success, now, excess_rtt_);
     call.state = CallState::kDone;
@@ -362,6 +364,7 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   if (has_resolver() && (kind == AnswerKind::kFailure || kind == AnswerKind::kRefusal)) [[unlikely]]
     offer_refused_call(sequence, answer, now);
   if (kind != AnswerKind::kPending && calls_.is_requested(sequence)) {
+    if (kind == AnswerKind::kResponse) track_success(calls_.window[sequence], sequence);
     record_small_answer(calls_.window[sequence], kind);
     record_refusal(calls_.window[sequence], answer, now);
     end_call(calls_.window[sequence], describe_answer(calls_.window[sequence], answer), now);

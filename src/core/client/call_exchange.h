@@ -8,6 +8,7 @@
 #include "core/client/outcome_poller.h"
 #include "core/client/release_queue.h"
 #include "core/client/request_writer.h"
+#include "core/client/success_tracker.h"
 #include "core/client/transfer_set.h"
 
 namespace crpc::detail {
@@ -47,6 +48,8 @@ class CallExchange {
     resolver_ = &resolver;
     connection_id_ = connection_id;
   }
+  /// `tracker` sees the later successes.
+  void set_success_tracker(std::shared_ptr<SuccessTracker> tracker) { success_tracker_ = std::move(tracker); }
   bool has_resolver() const { return resolver_ != nullptr; }
   void set_max_unsent_bytes(std::size_t byte_count) { max_unsent_bytes_ = byte_count; }
   /// True if a call travels in the flow of small calls, and not as a transfer.
@@ -258,6 +261,9 @@ class CallExchange {
     report_outcome(call, completion, true, now);
     queues_.release_session(*call.session);
   }
+  [[gnu::always_inline]] void track_success(const Call& call, std::uint64_t sequence) {
+    if (success_tracker_) success_tracker_->record_success(call.method, sequence);
+  }
   /// Reports the final outcome. The call ends now, or once its byte ranges in flight are settled.
   void finish_call(DetachedCall& call, const Completion& completion, TimePoint now);
   /// Returns what a detached call holds besides its slot.
@@ -356,6 +362,7 @@ class CallExchange {
   LoadShedder shedder_;
   CallBackoff backoff_;
   CallResolver* resolver_ = nullptr;
+  std::shared_ptr<SuccessTracker> success_tracker_;
   std::uint64_t connection_id_ = 0;
 
   /// Of the frames since pass_answered_calls.

@@ -25,14 +25,16 @@ constexpr Duration kMaxSearchInterval = std::chrono::seconds(1);
 /// A watch would add two handshakes to each.
 constexpr Duration kWatchDelayPerConnectingShard = std::chrono::milliseconds(10);
 constexpr std::size_t kSeedsPerSearch = 3;
+constexpr Duration kClaimInterval = std::chrono::seconds(1);
 
 }  // namespace
 
 ShardLocator::ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<const ShardDirectory> directory,
-                           std::uint32_t shard_index, Listener listener)
+                           std::uint32_t shard_index, RollbackWitness& witness, Listener listener)
     : loop_(loop),
       directory_(std::move(directory)),
       shard_index_(shard_index),
+      witness_(witness),
       listener_(std::move(listener)),
       location_(get_cluster().find_location(shard_index)) {}
 
@@ -81,10 +83,16 @@ void ShardLocator::refresh_location() {
   std::erase_if(replicas_, [&](const auto& entry) {
     return entry.first != location_->primary && std::ranges::count(location_->replicas, entry.first) == 0;
   });
+  RollbackWitness::ConnectionIds connection_ids;
+  const ShardMapRequest request{
+      .service = directory_->service, .shard_index = shard_index_, .claims = list_claims(connection_ids)};
   for (const Address& address : location_->replicas) {
     if (address == location_->primary) continue;
-    send_request(get_replica(address).session, {.service = directory_->service, .shard_index = shard_index_},
-                 [address](ShardLocator& self, const CallResult& result) {
+    send_request(get_replica(address).session, request,
+                 [address, connection_ids](ShardLocator& self, const CallResult& result) {
+                   if (const auto map = decode_client_message<ShardMap>(result.response());
+                       map && map->findings)
+                     self.witness_.apply_progress(connection_ids, *map->findings);
                    self.handle_response(address, result, false);
                    if (!result.is_ok()) self.ask_replica(self.location_->primary, 0, false);
                  });
@@ -175,10 +183,34 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
   apply_map(*map);
   report_failure(Status::kUnavailable, "it has no record of that shard");
   if (!is_watch) return;
+  if (map->refusal_reason.empty() && map->shards.size() == 1 && map->shards.front().epoch > 0 &&
+      map->shards.front().epoch < witness_.get_max_epoch())
+    present_claims(map->shards.front().primary);
   // A replica that the shard has left behind may answer for ever.
   if (map->refusal_reason.empty()) answer_time_ = loop_.get_time();
   if (address == location_->primary || (!map->refusal_reason.empty() && listener_.is_primary_silent()))
     listener_.on_refusal(Status::kUnavailable, map->refusal_reason);
+}
+
+std::vector<CommitClaim> ShardLocator::list_claims(RollbackWitness::ConnectionIds& connection_ids) const {
+  const std::size_t max_bytes = loop_.get_context().options.limits.max_message_bytes;
+  return witness_.list_claims(max_bytes - std::min(max_bytes, directory_->service.size()), connection_ids);
+}
+
+void ShardLocator::present_claims(const Address& primary) {
+  if (loop_.get_time() < claim_time_) return;
+  claim_time_ = loop_.get_time() + kClaimInterval;
+  RollbackWitness::ConnectionIds connection_ids;
+  const Buffer request =
+      encode_client_message(ReleaseRequest{{}, list_claims(connection_ids), get_expected_cluster_id()});
+  get_replica(primary).session.call(kReleaseConnectionMethod, request, {},
+                                    [weak_self = weak_from_this(), connection_ids](const CallResult& result) {
+                                      const auto self = weak_self.lock();
+                                      const auto response =
+                                          decode_client_message<ReleaseResponse>(result.response());
+                                      if (self && response)
+                                        self->witness_.apply_verdicts(connection_ids, response->findings);
+                                    });
 }
 
 void ShardLocator::apply_map(const ShardMap& map) {

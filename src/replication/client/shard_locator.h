@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "replication/client/rollback_witness.h"
 #include "replication/client/shard_directory.h"
 
 namespace crpc::detail {
@@ -31,7 +32,7 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   };
 
   ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<const ShardDirectory> directory,
-               std::uint32_t shard_index, Listener listener);
+               std::uint32_t shard_index, RollbackWitness& witness, Listener listener);
   ShardLocator(const ShardLocator&) = delete;
   ShardLocator& operator=(const ShardLocator&) = delete;
   ~ShardLocator() { set_connecting(false); }
@@ -42,6 +43,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
     return get_cluster().get_expected_cluster_id(shard_index_);
   }
   bool pin_cluster(std::uint64_t cluster_id) { return get_cluster().pin_shard(shard_index_, cluster_id); }
+  /// See RollbackWitness.
+  std::vector<CommitClaim> list_claims(RollbackWitness::ConnectionIds& connection_ids) const;
   /// Returns a session to the primary, whose connection carries no call of the application. Requires a
   /// location.
   const Session& get_primary_session() { return get_replica(location_->primary).session; }
@@ -52,7 +55,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   /// Keeps one request outstanding at each backup, which that answers once it knows a higher epoch. Call it
   /// repeatedly for as long as calls have been stalled, since `stall_time`, and at the returned time.
   TimePoint watch_shard(TimePoint stall_time, TimePoint now);
-  /// Asks the backups once whether replicas have moved, and the primary if one fails. Requires a location.
+  /// Asks the backups once whether replicas have moved, and the primary if one fails. The backups also state
+  /// how far the connections' commands are committed. Requires a location.
   void refresh_location();
 
  private:
@@ -71,16 +75,21 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
                     std::function<void(ShardLocator&, const CallResult&)> handler);
   void handle_response(const Address& address, const CallResult& result, bool is_watch);
   void apply_map(const ShardMap& map);
+  /// The client does not follow the primary of an earlier epoch. If that commits, the shard was rolled back.
+  void present_claims(const Address& primary);
 
   crpc::detail::EventLoop& loop_;
   const std::shared_ptr<const ShardDirectory> directory_;
   const std::uint32_t shard_index_;
+  RollbackWitness& witness_;
   const Listener listener_;
   std::optional<ShardLocation> location_;
   std::map<Address, Replica> replicas_;
   /// When one of `replicas_` last answered that the shard serves.
   TimePoint answer_time_;
   TimePoint search_time_;
+  /// The earliest for the next present_claims.
+  TimePoint claim_time_;
   std::size_t search_count_ = 0;
   bool is_connecting_ = false;
 };

@@ -28,9 +28,15 @@ constexpr Duration kFirstRefreshDelay = std::chrono::milliseconds(800);
 constexpr Duration kResolveTimeout = std::chrono::seconds(30);
 /// After this long the release of a connection is left to its expiry.
 constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
+/// A client that has found commits missing connects this often, in case the complete history returns.
+constexpr Duration kRollbackRetryInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxDelayedCalls = 16384;
 
 constexpr CallError kPrimaryDeposed{Status::kSessionReset, {"its server is no longer the shard's primary"}};
+constexpr CallError kShardRolledBack{Status::kUnavailable,
+                                     {"the shard was rolled back: it lacks commits that this client has "
+                                      "seen. Its calls resume once 'crpc shard "
+                                      "recover' has accepted the loss"}};
 constexpr CallError kConnectionNotOpened{
     Status::kTimeout, {"the shard's primary has not opened the connection within the call's timeout"}};
 
@@ -91,7 +97,7 @@ ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::
       connection_index_(session.options.connection_index),
       service_name_(directory->make_service_name(shard_index)),
       locator_(std::make_shared<ShardLocator>(
-          loop, directory, shard_index,
+          loop, directory, shard_index, witness_,
           ShardLocator::Listener{
               .on_new_primary =
                   [this] {
@@ -102,7 +108,8 @@ ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::
                                    std::string reason) { set_refusal_reason(status, std::move(reason)); },
               .is_primary_silent =
                   [this] {
-                    return std::ranges::none_of(peer_.connections, &ClientConnection::is_server_answering);
+                    return !witness_.has_loss() &&
+                           std::ranges::none_of(peer_.connections, &ClientConnection::is_server_answering);
                   },
               .on_watch_end =
                   [this] {
@@ -170,6 +177,7 @@ bool ShardResolver::handle_connect_error(const CallError& error) {
 }
 
 std::optional<CallError> ShardResolver::explain_queue_timeout() const {
+  if (witness_.has_loss()) return kShardRolledBack;
   if (!refusal_reason_.empty()) return CallError{refusal_status_, {}, &refusal_reason_};
   // The core would take these timeouts for an overload, and shed the next calls once the connection is open.
   const auto has_state = [this](ConnectionState state) {
@@ -381,9 +389,10 @@ void ShardResolver::end_connections(TimePoint now) {
 void ShardResolver::send_requests(TimePoint now) {
   std::erase_if(connections_, [&](const auto& entry) {
     const Connection& connection = entry.second;
-    return connection.state == ConnectionState::kEnded &&
-           !retained_calls_.has_unresolved_calls(entry.first) &&
-           (connection.epoch == 0 || now >= connection.end_time + kReleaseTimeout);
+    if (connection.state != ConnectionState::kEnded || retained_calls_.has_unresolved_calls(entry.first))
+      return false;
+    witness_.finish_connection(entry.first);
+    return connection.epoch == 0 || now >= connection.end_time + kReleaseTimeout;
   });
   for (auto& [id, connection] : connections_) {
     if (connection.state != ConnectionState::kUnopened && connection.state != ConnectionState::kEnded)
@@ -426,13 +435,16 @@ void ShardResolver::open_connection(std::uint64_t connection_id, Connection& con
   auto& session = static_cast<crpc::detail::ClientSession&>(*handle);
   session.pinned_incarnation = crpc::detail::kLostIncarnation;
   connection.proof.secret = crpc::detail::draw_random<ConnectionSecret>(loop_.get_context().entropy);
+  RollbackWitness::ConnectionIds checked_ids;
   const Buffer request = encode_client_message(
       OpenRequest{connection.proof.secret,
                   static_cast<std::uint32_t>(loop_.get_context().options.limits.max_message_bytes),
-                  locator_->get_expected_cluster_id()});
-  CallCallback callback = make_callback(
-      connection_id, connection,
-      [this](Connection& opened, const CallResult& result) { handle_open_result(opened, result); });
+                  locator_->get_expected_cluster_id(), locator_->list_claims(checked_ids)});
+  CallCallback callback =
+      make_callback(connection_id, connection,
+                    [this, connection_id, checked_ids](Connection& opened, const CallResult& result) {
+                      handle_open_result(connection_id, opened, result, checked_ids);
+                    });
   ++loop_.get_context().statistics.calls_submitted;
   try {
     connection.core->find_exchange()->admit_new_call(
@@ -449,14 +461,25 @@ void ShardResolver::open_connection(std::uint64_t connection_id, Connection& con
   get_pool().update_connection(*connection.core, now);
 }
 
-void ShardResolver::handle_open_result(Connection& connection, const CallResult& result) {
+void ShardResolver::handle_open_result(std::uint64_t connection_id, Connection& connection,
+                                       const CallResult& result,
+                                       const RollbackWitness::ConnectionIds& checked_ids) {
   if (connection.state != ConnectionState::kUnopened) return;
   const auto response = decode_client_message<OpenResponse>(result.response());
   if (response && (!response->cluster_id || locator_->pin_cluster(*response->cluster_id))) {
-    connection.state = ConnectionState::kOpen;
-    tick_time_ = std::min(tick_time_, loop_.get_time() + kTickInterval);
     connection.proof.handle = response->handle;
     connection.epoch = response->epoch;
+    if (response->findings) witness_.apply_verdicts(checked_ids, *response->findings);
+    witness_.drop_recovered_claims(response->epoch);
+    if (witness_.has_loss()) {
+      connection.state = ConnectionState::kDeposed;
+      connect_time_ = record_failure(loop_.get_time()) + kRollbackRetryInterval;
+      return;
+    }
+    connection.core->find_exchange()->set_success_tracker(
+        witness_.add_connection(connection_id, connection.proof, *response, checked_ids));
+    connection.state = ConnectionState::kOpen;
+    tick_time_ = std::min(tick_time_, loop_.get_time() + kTickInterval);
     connection.replicated_methods = response->replicated_methods;
     connection.core->find_exchange()->set_admission_paused(false);
     refusal_reason_.clear();
@@ -505,6 +528,7 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
       const bool is_replicated = !ended.replicated_methods ||
                                  std::ranges::binary_search(*ended.replicated_methods, calls[index].method);
       const ResolvedOutcome& outcome = response->outcomes[index];
+      if (outcome.status == Status::kOk) witness_.record_success(connection_id, calls[index]);
       retained_calls_.resolve_call(
           connection_id, calls[index].sequence,
           is_replicated || outcome.execution != Execution::kNotExecuted ? outcome : make_unrecorded_outcome(),
@@ -524,6 +548,7 @@ void ShardResolver::fetch_response(std::uint64_t connection_id, Connection& conn
     ended.request_time = result.is_ok() ? now : record_failure(now);
     if (!result.is_ok()) return;
     ended.end_time = now;
+    witness_.record_success(connection_id, call);
     retained_calls_.resolve_call(connection_id, call.sequence, {.payload = result.response()}, now);
   };
   const Buffer request = encode_client_message(make_resolve_request(connection, {call}));
@@ -533,11 +558,17 @@ void ShardResolver::fetch_response(std::uint64_t connection_id, Connection& conn
 }
 
 void ShardResolver::release_connection(std::uint64_t connection_id, Connection& connection) {
-  const auto handle_result = [this](Connection& ended, const CallResult& result) {
+  // The release removes the evidence against a shorter history, so the claims are checked first.
+  RollbackWitness::ConnectionIds checked_ids;
+  const Buffer request = encode_client_message(ReleaseRequest{
+      connection.proof, locator_->list_claims(checked_ids), locator_->get_expected_cluster_id()});
+  const auto handle_result = [this, checked_ids](Connection& ended, const CallResult& result) {
+    if (const auto response = decode_client_message<ReleaseResponse>(result.response()))
+      witness_.apply_verdicts(checked_ids, response->findings);
     if (result.is_ok()) ended.epoch = 0;
     ended.request_time = loop_.get_time() + kMaxAttemptBackoff;
   };
-  locator_->get_primary_session().call(kReleaseConnectionMethod, encode_client_message(connection.proof), {},
+  locator_->get_primary_session().call(kReleaseConnectionMethod, request, {},
                                        make_callback(connection_id, connection, handle_result));
 }
 

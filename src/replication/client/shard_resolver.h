@@ -81,7 +81,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
   void end_connections(TimePoint now);
   void send_requests(TimePoint now);
   void open_connection(std::uint64_t connection_id, Connection& connection, TimePoint now);
-  void handle_open_result(Connection& connection, const CallResult& result);
+  void handle_open_result(std::uint64_t connection_id, Connection& connection, const CallResult& result,
+                          const RollbackWitness::ConnectionIds& checked_ids);
   void resolve_calls(std::uint64_t connection_id, Connection& connection);
   void fetch_response(std::uint64_t connection_id, Connection& connection);
   ResolveRequest make_resolve_request(const Connection& connection, std::vector<UnresolvedCall> calls) const;
@@ -100,6 +101,7 @@ class ShardResolver final : public crpc::detail::CallResolver,
   const ServerName name_;
   const std::uint32_t connection_index_;
   const std::string service_name_;
+  RollbackWitness witness_;
   const std::shared_ptr<ShardLocator> locator_;
   RetainedCalls retained_calls_;
   /// By ClientConnection::get_id.

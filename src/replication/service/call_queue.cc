@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "replication/service/claim_check.h"
 #include "replication/service/resolution.h"
 #include "util/exception_text.h"
 
@@ -193,7 +194,8 @@ void CallQueue::submit_open(ServerCall& call) {
   const auto request = decode_or_refuse<OpenRequest>(call);
   if (!request || !check_cluster(call, request->cluster_id.value_or(0))) return;
   submit_record(call, CallKind::kOpen, RecordKind::kOpen, kNoConnection,
-                compute_secret_digest(request->secret), request->max_response_bytes.value_or(0));
+                encode_record_body(request->secret, request->claims).get_view(),
+                request->max_response_bytes.value_or(0));
 }
 
 void CallQueue::submit_resolve_request(ServerCall& call, CallKind kind) {
@@ -205,9 +207,16 @@ void CallQueue::submit_resolve_request(ServerCall& call, CallKind kind) {
 }
 
 void CallQueue::submit_release(ServerCall& call) {
-  if (const auto proof = decode_or_refuse<ConnectionProof>(call))
-    submit_record(call, CallKind::kRelease, RecordKind::kRelease, proof->handle,
-                  compute_secret_digest(proof->secret));
+  const auto request = decode_or_refuse<ReleaseRequest>(call);
+  if (!request || !check_cluster(call, request->cluster_id.value_or(0))) return;
+  submit_record(call, CallKind::kRelease, RecordKind::kRelease, request->connection.handle,
+                encode_record_body(request->connection.secret, request->claims).get_view());
+}
+
+ByteBuffer CallQueue::encode_record_body(const ConnectionSecret& secret,
+                                         const TailField<std::vector<CommitClaim>>& claims) const {
+  return encode_connection_record(secret, claims.value_or(std::vector<CommitClaim>()),
+                                  context_.serving.get_history().epoch);
 }
 
 void CallQueue::submit_record(ServerCall& call, CallKind kind, RecordKind record_kind,
@@ -361,7 +370,10 @@ void CallQueue::answer_current_call(ServerCall& call) {
   if (queued_call.method != nullptr) [[likely]]
     return queued_call.method->answer_call(call, input, current_result_);
   if (queued_call.kind == CallKind::kOpen) return bind_connection(call);
-  if (queued_call.kind == CallKind::kRelease) return call.respond(ByteView());
+  if (queued_call.kind == CallKind::kRelease) {
+    if (current_result_.payload.empty()) return call.respond(ByteView());
+    return call.respond(encode_client_message(ReleaseResponse{read_claim_findings(current_result_.payload)}));
+  }
   if (queued_call.kind == CallKind::kFetch)
     return send_first_response(call, input, current_result_.payload, context_.methods);
   const std::size_t max_bytes =
@@ -377,12 +389,19 @@ void CallQueue::bind_connection(ServerCall& call) {
   if (!bindings_.try_emplace(current_call_->connection_id, binding).second) return refuse_second_open(call);
   OpenResponse response{.handle = handle,
                         .epoch = current_batch_->epoch,
-                        .cluster_id = context_.serving.get_history().cluster_id};
+                        .cluster_id = context_.serving.get_history().cluster_id,
+                        .findings = read_claim_findings(current_result_.payload.subspan(sizeof(handle)))};
   std::size_t response_bytes = encode_client_message(response).size();
   std::vector<MethodId>& methods = response.replicated_methods.emplace();
   for (const auto& entry : context_.methods) {
     response_bytes += sizeof(MethodId);
     if (response_bytes <= current_call_->max_response_bytes) methods.push_back(entry.first);
+  }
+  std::vector<MethodId>& commands = response.command_methods.emplace();
+  for (const auto& [id, method] : context_.methods) {
+    if (!method->is_always_command) continue;
+    response_bytes += sizeof(MethodId);
+    if (response_bytes <= current_call_->max_response_bytes) commands.push_back(id);
   }
   call.respond(encode_client_message(response));
 }

@@ -111,6 +111,9 @@ class CallQueue final : public crpc::detail::CallHolder {
   /// Returns false, with `call` answered, unless Prepare has made a valid proposal.
   bool run_prepare(ServerCall& call, const ReplicatedMethod& method, Proposal& proposal) const;
   void submit_resolve_request(ServerCall& call, CallKind kind);
+  /// For kOpen and kRelease.
+  ByteBuffer encode_record_body(const ConnectionSecret& secret,
+                                const TailField<std::vector<CommitClaim>>& claims) const;
   void submit_record(ServerCall& call, CallKind kind, RecordKind record_kind, ConnectionHandle handle,
                      ByteView body, std::uint32_t max_response_bytes = 0);
   /// Adds a record that no call waits for. Returns false if the binding is outdated or the ring is busy.

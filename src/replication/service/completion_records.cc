@@ -68,6 +68,16 @@ void CompletionRecords::acknowledge_calls(std::uint64_t sequence) {
   begin_offset_ = 0;
 }
 
+std::uint64_t CompletionRecords::compute_end_sequence() const {
+  std::uint64_t end_sequence = acknowledged_sequence_;
+  for (FieldReader runs(get_runs()); !runs.is_finished();) {
+    const auto run = runs.read_value<StoredRun>();
+    runs.read_bytes(run.operation_bytes + run.result_bytes);
+    end_sequence = std::max(end_sequence, run.end_sequence);
+  }
+  return end_sequence;
+}
+
 void CompletionRecords::append_findings(std::span<const ResolutionRequest> requests, std::size_t max_bytes,
                                         ByteBuffer& output) const {
   struct Record {

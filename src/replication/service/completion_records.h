@@ -27,6 +27,8 @@ class CompletionRecords {
                  ByteView results, bool has_failure);
   /// Frees the runs below `sequence`. One that was applied after a run of higher sequences waits for that.
   void acknowledge_calls(std::uint64_t sequence);
+  /// Returns a sequence above that of every command that was ever stored. It never falls.
+  std::uint64_t compute_end_sequence() const;
   /// Appends a Finding for each of `requests`, which ascend, until `output` has grown by `max_bytes`.
   void append_findings(std::span<const ResolutionRequest> requests, std::size_t max_bytes,
                        ByteBuffer& output) const;

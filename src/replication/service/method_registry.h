@@ -24,6 +24,8 @@ struct ReplicatedMethod {
   MethodId id = 0;
   PrepareCallback prepare;
   RespondCallback respond;
+  /// Each call that succeeds was committed as a command.
+  bool is_always_command = false;
   /// Another member has not registered the method, and would stop at its command. The log thread sets it.
   mutable std::atomic<bool> is_unknown_to_peer{false};
 };

@@ -55,9 +55,10 @@ ByteView ReplicatedState::begin_entry(ByteView entry) {
       resolve_calls(header.handle, body, results);
       return checksum_.consume_results(results, offset);
     case RecordKind::kRelease:
+      release_connection(header.handle, body, results);
+      return checksum_.consume_results(results, offset);
     case RecordKind::kExpire:
-      if (header.kind == RecordKind::kExpire || authenticate_connection(header.handle, body) != nullptr)
-        remove_connection(header.handle);
+      remove_connection(header.handle);
       append_result(results, {ResultKind::kSuccess, {}});
       return checksum_.consume_results(results, offset);
   }
@@ -168,8 +169,25 @@ void ReplicatedState::apply_calls(ConnectionHandle handle, FieldReader body, Byt
 }
 
 void ReplicatedState::open_connection(FieldReader body, ByteBuffer& results) {
+  ByteBuffer result;
+  result.append_value(last_handle_ + 1);
+  check_logged_claims(*this, body.get_remaining_bytes(), result, reported_loss_);
   connections_[++last_handle_].digest = body.read_value<SecretDigest>();
-  append_result(results, {ResultKind::kSuccess, std::as_bytes(std::span(&last_handle_, 1))});
+  append_result(results, {ResultKind::kSuccess, result.get_view()});
+}
+
+void ReplicatedState::release_connection(ConnectionHandle handle, FieldReader body, ByteBuffer& results) {
+  ByteBuffer findings;
+  check_logged_claims(*this, body.get_remaining_bytes(), findings, reported_loss_);
+  if (authenticate_connection(handle, body) != nullptr) remove_connection(handle);
+  append_result(results, {ResultKind::kSuccess, findings.get_view()});
+}
+
+const CompletionRecords* ReplicatedState::find_records(ConnectionHandle handle,
+                                                       const SecretDigest& digest) const {
+  const auto position = connections_.find(handle);
+  return position != connections_.end() && position->second.digest == digest ? &position->second.records
+                                                                             : nullptr;
 }
 
 void ReplicatedState::resolve_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results) {

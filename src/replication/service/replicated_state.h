@@ -3,6 +3,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "replication/service/claim_check.h"
 #include "replication/service/completion_records.h"
 #include "replication/service/operation_runner.h"
 
@@ -47,6 +48,10 @@ class ReplicatedState {
   /// No connection has a higher one.
   ConnectionHandle get_last_handle() const { return last_handle_; }
   bool has_connection(ConnectionHandle handle) const { return connections_.contains(handle); }
+  /// Returns null unless the connection exists and has `digest`.
+  const CompletionRecords* find_records(ConnectionHandle handle, const SecretDigest& digest) const;
+  /// It is not part of a snapshot, and no result depends on it.
+  const ReportedLoss& get_reported_loss() const { return reported_loss_; }
   /// In ascending order.
   std::vector<ConnectionHandle> list_connections() const;
 
@@ -74,6 +79,7 @@ class ReplicatedState {
   void subtract_sizes(const CompletionRecords& records);
   void add_sizes(const CompletionRecords& records);
   void open_connection(FieldReader body, ByteBuffer& results);
+  void release_connection(ConnectionHandle handle, FieldReader body, ByteBuffer& results);
   void resolve_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results);
   void remove_connection(ConnectionHandle handle);
   Connection* find_connection(ConnectionHandle handle);
@@ -94,6 +100,7 @@ class ReplicatedState {
   std::size_t record_bytes_ = 0;
   /// The sum of CompletionRecords::get_charged_size.
   std::size_t charged_bytes_ = 0;
+  ReportedLoss reported_loss_;
 };
 
 }  // namespace crpc::replication::detail

@@ -6,9 +6,16 @@
 
 namespace crpc::replication::detail {
 
+static auto tie_fields(FieldOrder, ConnectionProof& value) { return std::tie(value.handle, value.secret); }
+static auto tie_fields(FieldOrder, CommitClaim& value) {
+  return std::tie(value.connection, value.epoch, value.end_sequence);
+}
+static auto tie_fields(FieldOrder, ClaimFinding& value) {
+  return std::tie(value.verdict, value.end_sequence);
+}
 static auto tie_fields(FieldOrder, ShardMapRequest& value) {
   return std::tie(value.service, value.shard_index, value.known_epoch, value.max_wait_ms,
-                  value.is_primary_silent, value.cluster_id);
+                  value.is_primary_silent, value.cluster_id, value.claims);
 }
 static auto tie_fields(FieldOrder, ShardLocation& value) {
   return std::tie(value.shard_index, value.epoch, value.revision, value.primary, value.replicas);
@@ -17,15 +24,20 @@ static auto tie_fields(FieldOrder, ShardMapIdentity& value) {
   return std::tie(value.epoch, value.cluster_ids);
 }
 static auto tie_fields(FieldOrder, ShardMap& value) {
-  return std::tie(value.cluster_id, value.shard_count, value.shards, value.refusal_reason, value.identity);
+  return std::tie(value.cluster_id, value.shard_count, value.shards, value.refusal_reason, value.identity,
+                  value.findings);
 }
 static auto tie_fields(FieldOrder, OpenRequest& value) {
-  return std::tie(value.secret, value.max_response_bytes, value.cluster_id);
+  return std::tie(value.secret, value.max_response_bytes, value.cluster_id, value.claims);
 }
 static auto tie_fields(FieldOrder, OpenResponse& value) {
-  return std::tie(value.handle, value.epoch, value.replicated_methods, value.cluster_id);
+  return std::tie(value.handle, value.epoch, value.replicated_methods, value.cluster_id, value.findings,
+                  value.command_methods);
 }
-static auto tie_fields(FieldOrder, ConnectionProof& value) { return std::tie(value.handle, value.secret); }
+static auto tie_fields(FieldOrder, ReleaseRequest& value) {
+  return std::tie(value.connection, value.claims, value.cluster_id);
+}
+static auto tie_fields(FieldOrder, ReleaseResponse& value) { return std::tie(value.findings); }
 static auto tie_fields(FieldOrder, UnresolvedCall& value) { return std::tie(value.sequence, value.method); }
 static auto tie_fields(FieldOrder, ResolveRequest& value) {
   return std::tie(value.connection, value.calls, value.max_response_bytes, value.cluster_id);
@@ -40,7 +52,10 @@ static auto tie_fields(FieldOrder, ResolveResponse& value) {
 namespace {
 
 template <class Message>
-bool is_valid_message(const Message& /*message*/) {
+bool is_valid_message([[maybe_unused]] const Message& message) {
+  if constexpr (requires { message.claims; }) {
+    if (message.claims && message.claims->size() > kMaxClaimCount) return false;
+  }
   return true;
 }
 bool is_valid_message(const ResolveRequest& request) {
@@ -103,6 +118,8 @@ CRPC_INSTANTIATE_CLIENT_MESSAGE(ShardMap);
 CRPC_INSTANTIATE_CLIENT_MESSAGE(OpenRequest);
 CRPC_INSTANTIATE_CLIENT_MESSAGE(OpenResponse);
 CRPC_INSTANTIATE_CLIENT_MESSAGE(ConnectionProof);
+CRPC_INSTANTIATE_CLIENT_MESSAGE(ReleaseRequest);
+CRPC_INSTANTIATE_CLIENT_MESSAGE(ReleaseResponse);
 CRPC_INSTANTIATE_CLIENT_MESSAGE(ResolveRequest);
 CRPC_INSTANTIATE_CLIENT_MESSAGE(ResolveResponse);
 

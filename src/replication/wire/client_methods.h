@@ -26,7 +26,7 @@ inline constexpr MethodId kGetShardMapMethod = 0xFF10;
 inline constexpr MethodId kOpenConnectionMethod = 0xFF11;
 /// ResolveRequest to ResolveResponse, on another connection than the one that it fences.
 inline constexpr MethodId kResolveCallsMethod = 0xFF12;
-/// ConnectionProof to an empty response: the client has every outcome that it needs.
+/// ReleaseRequest to ReleaseResponse: the client has every outcome that it needs.
 inline constexpr MethodId kReleaseConnectionMethod = 0xFF13;
 /// A ResolveRequest to the response of its first call, which is too large for a ResolveResponse. It is
 /// refused if that call has another outcome.
@@ -39,6 +39,37 @@ inline constexpr std::uint32_t kNotServingErrorCode = 0xFFFFFF01;
 
 inline constexpr std::uint32_t kAllShards = UINT32_MAX;
 inline constexpr std::size_t kMaxCallsPerResolution = 4096;
+inline constexpr std::size_t kMaxClaimCount = 64;
+
+/// Random bytes of the client. They prove that a resolution is its own.
+using ConnectionSecret = std::array<std::byte, 16>;
+
+struct ConnectionProof {
+  std::uint64_t handle = 0;
+  ConnectionSecret secret{};
+};
+
+/// A client has seen the shard commit the opening of `connection`, and its command `end_sequence` - 1.
+struct CommitClaim {
+  ConnectionProof connection;
+  /// Of the opening.
+  std::uint64_t epoch = 0;
+  /// Zero without a command.
+  std::uint64_t end_sequence = 0;
+};
+
+enum class ClaimVerdict : std::uint8_t {
+  kUnknown,  ///< The connection has left the log, or precedes a recovery.
+  kPresent,
+  kLost,
+};
+
+/// A response has one for each claim of its request.
+struct ClaimFinding {
+  ClaimVerdict verdict = ClaimVerdict::kUnknown;
+  /// The highest that a claim of the connection may have, or 0.
+  std::uint64_t end_sequence = 0;
+};
 
 struct ShardMapRequest {
   /// The name of the whole service.
@@ -53,6 +84,8 @@ struct ShardMapRequest {
   bool is_primary_silent = false;
   /// Unless it is 0, a replica of another cluster answers at once, and does not count the client as cut off.
   TailField<std::uint64_t> cluster_id{};
+  /// Only a request that does not wait gets findings, and only from a replica of shard `shard_index`.
+  TailField<std::vector<CommitClaim>> claims{};
 };
 
 struct ShardLocation {
@@ -89,10 +122,8 @@ struct ShardMap {
   /// Why the requested shard refuses calls, if the replica belongs to it and knows a reason.
   std::string refusal_reason;
   TailField<ShardMapIdentity> identity{};
+  TailField<std::vector<ClaimFinding>> findings{};
 };
-
-/// Random bytes of the client. They prove that a resolution is its own.
-using ConnectionSecret = std::array<std::byte, 16>;
 
 struct OpenRequest {
   ConnectionSecret secret{};
@@ -100,6 +131,7 @@ struct OpenRequest {
   TailField<std::uint32_t> max_response_bytes{};
   /// Unless it is 0, the primary of another cluster refuses the request with Status::kWrongService.
   TailField<std::uint64_t> cluster_id{};
+  TailField<std::vector<CommitClaim>> claims{};
 };
 
 struct OpenResponse {
@@ -109,11 +141,22 @@ struct OpenResponse {
   /// order, as many as fit OpenRequest::max_response_bytes. Another primary may run another release.
   TailField<std::vector<MethodId>> replicated_methods{};
   TailField<std::uint64_t> cluster_id{};
+  TailField<std::vector<ClaimFinding>> findings{};
+  /// Those of `replicated_methods` whose every success is that of a committed command, as many as fit.
+  TailField<std::vector<MethodId>> command_methods{};
 };
 
-struct ConnectionProof {
-  std::uint64_t handle = 0;
-  ConnectionSecret secret{};
+struct ReleaseRequest {
+  /// A handle of 0 only has the claims checked.
+  ConnectionProof connection;
+  TailField<std::vector<CommitClaim>> claims{};
+  /// As in OpenRequest.
+  TailField<std::uint64_t> cluster_id{};
+};
+
+/// A request without claims gets an empty response instead.
+struct ReleaseResponse {
+  std::vector<ClaimFinding> findings;
 };
 
 struct UnresolvedCall {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "crpc/method_id.h"
+
+namespace crpc::detail {
+
+/// Remembers the highest sequence of a connection at which a call to one of some methods has succeeded.
+class SuccessTracker {
+ public:
+  /// `methods` ascend.
+  explicit SuccessTracker(std::vector<MethodId> methods) : methods_(std::move(methods)) { select_method(0); }
+
+  void record_success(MethodId method, std::uint64_t sequence) {
+    if (method != last_method_) select_method(method);
+    if (is_last_method_tracked_) raise_end_sequence(sequence + 1);
+  }
+  void raise_end_sequence(std::uint64_t sequence) { end_sequence_ = std::max(end_sequence_, sequence); }
+  /// Returns that sequence plus 1, or 0.
+  std::uint64_t get_end_sequence() const { return end_sequence_; }
+
+ private:
+  void select_method(MethodId method) {
+    last_method_ = method;
+    is_last_method_tracked_ = std::ranges::binary_search(methods_, method);
+  }
+
+  std::uint64_t end_sequence_ = 0;
+  MethodId last_method_ = 0;
+  bool is_last_method_tracked_ = false;
+  const std::vector<MethodId> methods_;
+};
+
+}  // namespace crpc::detail
