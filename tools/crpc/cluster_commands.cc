@@ -220,7 +220,7 @@ ExitCode run_shard_recover(const Arguments& arguments, const ClusterArguments& c
   const ShardReport& report = operation.get_report();
   Json details = describe_shard(report);
   if (!arguments.prints_json) print_shard_table({report});
-  const RecoveryProposal proposal = propose_recovery(report);
+  const RecoveryProposal proposal = propose_recovery(report, cluster.accepted_position);
   if (!proposal.refusal.empty()) return report_failure(arguments, proposal.refusal, kCallFailed, details);
   if (!arguments.prints_json) print_line(escape_line(proposal.description));
   if (cluster.accepted_position != proposal.confirmation) {

@@ -108,6 +108,50 @@ void describe_possible_loss(const ShardReport& report, const crpc::replication::
   }
 }
 
+/// Whether the copies that answer show that no epoch after that of `best_copy` has committed an entry.
+bool excludes_later_commits(const ShardReport& report, const crpc::replication::ReplicaStatus& best_copy) {
+  const crpc::replication::ShardRecord* lost = report.find_lost_record();
+  const crpc::replication::ShardRecord& record = lost != nullptr ? *lost : report.record;
+  if (record.commit_epoch > best_copy.last_epoch) return false;
+  if (report.get_epoch() == best_copy.last_epoch && best_copy.store_error.empty()) return true;
+  // A commit is on two of the three copies.
+  const std::vector<crpc::Address> addresses = list_record_addresses(record);
+  return std::ranges::count_if(report.replicas, [&](const ReplicaReport& replica) {
+           return replica.status && replica.status->has_state && replica.status->last_index > 0 &&
+                  std::ranges::count(addresses, replica.address) > 0;
+         }) >= 2;
+}
+
+/// The entries after the known commit index may have been confirmed, or a later primary may have reported
+/// their calls as not executed. The operator accepts a loss, but not the execution of such a call.
+void choose_log_end(const ShardReport& report, const crpc::replication::ReplicaStatus& best_copy,
+                    std::string_view choice, RecoveryProposal& proposal) {
+  const std::string whole_log = fmt::format("{}:{}", best_copy.last_epoch, best_copy.last_index);
+  proposal.confirmation = whole_log;
+  const std::uint64_t commit_index = best_copy.known_commit_index.value_or(best_copy.commit_index);
+  if (commit_index >= best_copy.last_index || excludes_later_commits(report, best_copy)) return;
+  proposal.description += fmt::format(
+      " Its entries after {} are not known to be committed, so a later primary may have reported their calls "
+      "as "
+      "not executed.",
+      commit_index);
+  if (!best_copy.known_commit_index) {
+    proposal.description += " They are executed, because the replica does not know which were confirmed.";
+    return;
+  }
+  const std::string committed_log = fmt::format("{}:{}", best_copy.last_epoch, commit_index);
+  const bool has_later_epoch = report.get_epoch() > best_copy.last_epoch;
+  if (choice == committed_log || (has_later_epoch && choice != whole_log)) {
+    proposal.confirmation = committed_log;
+    proposal.plan.max_index = commit_index;
+    proposal.description +=
+        fmt::format(" They are discarded; to execute them, accept {} instead.", whole_log);
+  } else {
+    proposal.description +=
+        fmt::format(" They are executed; to discard them, accept {} instead.", committed_log);
+  }
+}
+
 const ReplicaReport* find_loss_reporter(const ShardReport& report) {
   const auto reporter = std::ranges::find_if(report.replicas, [](const ReplicaReport& replica) {
     return replica.status && !replica.status->reported_loss.empty();
@@ -117,7 +161,7 @@ const ReplicaReport* find_loss_reporter(const ShardReport& report) {
 
 }  // namespace
 
-RecoveryProposal propose_recovery(const ShardReport& report) {
+RecoveryProposal propose_recovery(const ShardReport& report, std::string_view choice) {
   if (std::string refusal = explain_mixed_replicas(report); !refusal.empty()) return {std::move(refusal)};
   const ReplicaReport* best_copy = report.find_best_copy();
   if (best_copy == nullptr || !best_copy->status) return {"no replica with a usable copy answers"};
@@ -141,8 +185,8 @@ RecoveryProposal propose_recovery(const ShardReport& report) {
     proposal.confirmation = reporter != nullptr ? "reported" : "none";
     proposal.description = "The primary serves, so recovery only rewrites the store's record.";
   } else {
-    proposal.confirmation = fmt::format("{}:{}", status.last_epoch, status.last_index);
     describe_possible_loss(report, status, proposal);
+    choose_log_end(report, status, choice, proposal);
   }
   if (reporter != nullptr && reporter->status) {
     proposal.description += fmt::format(" It accepts the loss that {} reports: {}.",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "crpc/replication/recovery.h"
@@ -23,6 +24,7 @@ struct RecoveryProposal {
   std::string confirmation;
 };
 
-RecoveryProposal propose_recovery(const ShardReport& report);
+/// `choice` is the operator's value of --accept-loss-after, which can select an alternative to the default.
+RecoveryProposal propose_recovery(const ShardReport& report, std::string_view choice = {});
 
 }  // namespace crpc_tool

@@ -20,6 +20,8 @@ struct RecoveryPlan {
   /// The end of the replica's log. That must still have the entry, and no later epoch.
   Epoch last_epoch = 0;
   std::uint64_t last_index = 0;
+  /// Later entries are discarded, unless the replica has committed them.
+  std::uint64_t max_index = UINT64_MAX;
   /// The highest epoch that any replica has reported. The new epoch is of a later generation.
   Epoch known_epoch = 0;
   /// Nonzero if the operator accepts no loss, so the replica must be the serving primary.

@@ -73,6 +73,8 @@ struct ReplicaStatus {
   std::vector<Address> recent_peers;
   /// A confirmed update that a client has found missing, until a recovery accepts that loss. Otherwise empty.
   std::string reported_loss;
+  /// As `commit_index`, but also from before a restart. Empty if it knows only its checkpoint.
+  std::optional<std::uint64_t> known_commit_index;
 };
 
 /// Calls X(name, Prometheus type, description) for each number in ReplicaStatistics.

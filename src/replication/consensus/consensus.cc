@@ -9,6 +9,7 @@
 
 #include "replication/consensus/candidacy.h"
 #include "replication/consensus/checkpoint_loader.h"
+#include "replication/consensus/commit_hint.h"
 #include "replication/consensus/election.h"
 #include "replication/consensus/log_receiver.h"
 #include "replication/consensus/primary.h"
@@ -30,6 +31,7 @@ class Consensus::Implementation {
                  RecoveredLog recovered, TimePoint now)
       : checkpoint_bytes_(recovered.checkpoint_bytes),
         stored_shard_count_(recovered.shard_count),
+        stored_commit_hint_(recovered.commit_hint),
         process_(options, host, storage, std::move(recovered)),
         poll_time_(now) {
     if (process_.state == StateCondition::kLoading) loader_.emplace(process_, checkpoint_bytes_);
@@ -96,6 +98,7 @@ class Consensus::Implementation {
     } else if (std::exchange(led_epoch_, record.epoch) < record.epoch &&
                process_.primary_id == process_.self.id && process_.state == StateCondition::kPresent &&
                !records_.is_record_restored()) {
+      recovery_.discard_entries(record.epoch);
       candidacy_.emplace(process_, record);
     }
   }
@@ -165,6 +168,7 @@ class Consensus::Implementation {
     status.cluster_id = process_.shard.cluster_id;
     status.epoch = process_.get_epoch();
     if (records_.get_record() != nullptr) status.record = *records_.get_record();
+    status.known_commit_index = commit_hint_.find_commit_index(records_.get_record());
     status.recent_peers = recent_peers_.list_addresses();
     status.primary = process_.primary_address;
     status.is_member = is_member();
@@ -390,6 +394,7 @@ class Consensus::Implementation {
   void run_tick() {
     if (hears_serving_primary()) recovery_.cancel_recovery();
     recovery_.handle_tick();
+    commit_hint_.handle_tick();
     contact_outdated_addresses();
     snapshot_sender_.handle_tick();
     if (primary_) {
@@ -432,7 +437,9 @@ class Consensus::Implementation {
 
   const std::uint64_t checkpoint_bytes_;
   const std::uint32_t stored_shard_count_;
+  const std::optional<LogPosition> stored_commit_hint_;
   ProcessState process_;
+  CommitHint commit_hint_{process_, stored_commit_hint_};
   RecordClient records_{process_};
   Recovery recovery_{process_, records_};
   Election election_{process_, records_, recovery_};

@@ -56,7 +56,8 @@ struct ConsensusStatus {
   ClusterId cluster_id = 0;
   Epoch epoch = 0;
   std::optional<Address> primary;
-  /// See ReplicaStatus for these two.
+  /// See ReplicaStatus for these three.
+  std::optional<LogIndex> known_commit_index;
   std::optional<ShardRecord> record;
   std::vector<Address> recent_peers;
   bool is_member = false;

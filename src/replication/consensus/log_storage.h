@@ -25,6 +25,8 @@ struct RecoveredLog {
   std::vector<LogEntry> entries;
   /// That of save_shard_count for the cluster of `shard`. Zero if there was none, as in an earlier release.
   std::uint32_t shard_count = 0;
+  /// That of some earlier save_commit_hint.
+  std::optional<LogPosition> commit_hint;
 };
 
 /// Numbers the ordered operations of a LogStorage, from 1.
@@ -55,6 +57,8 @@ class LogStorage {
   /// start_checkpoint.
   virtual std::optional<Buffer> read_checkpoint() = 0;
 
+  /// Not an ordered operation. A power loss may undo the last few.
+  virtual void save_commit_hint(const LogPosition& position) = 0;
   /// Not an ordered operation, but it precedes those of the groups that have not been started.
   virtual void save_shard_count(ClusterId cluster_id, std::uint32_t shard_count) = 0;
   virtual StorageOperationId save_epoch(const ShardIdentity& shard, Epoch epoch) = 0;

@@ -27,9 +27,10 @@ const ShardRecord* RecordClient::get_current_record() const {
 }
 
 std::vector<Address> RecordClient::list_outdated_addresses() const {
-  if (!is_store_outdated() || !stored_record_ || !record_) return {};
+  if (!is_store_outdated() || !stored_record_) return {};
   std::vector<Address> addresses = list_addresses(*stored_record_);
-  for (const Address& address : list_addresses(*record_)) std::erase(addresses, address);
+  if (record_)
+    for (const Address& address : list_addresses(*record_)) std::erase(addresses, address);
   std::erase(addresses, process_.self.address);
   return addresses;
 }

@@ -60,6 +60,7 @@ std::string Recovery::start_recovery(const RecoveryRequest& request, bool is_ser
   pending_ = {*plan, draw_epoch(known_epoch, request.unix_seconds), records_.get_store_id(),
               plan->is_lossless ? process_.round + 1 : 0,
               process_.now + kRecoveryTimeouts * process_.options.election_timeout};
+  if (!plan->is_lossless) max_indexes_[get_recovery_generation(pending_->epoch)] = plan->max_index;
   records_.request_read();  // The operator may just have changed the addresses.
   send_swap();
   return {};
@@ -69,6 +70,13 @@ void Recovery::handle_tick() {
   if (pending_ && (process_.now >= pending_->deadline || process_.state != StateCondition::kPresent))
     pending_.reset();
   send_swap();
+}
+
+void Recovery::discard_entries(Epoch epoch) {
+  ReplicatedLog& log = process_.log;
+  // The primary's first entry then drops them from the disk.
+  if (const auto node = max_indexes_.extract(get_recovery_generation(epoch)))
+    log.truncate(std::clamp(node.mapped(), log.get_commit_index(), log.get_last_index()));
 }
 
 std::string Recovery::check_record(const ShardRecord& stored) const {

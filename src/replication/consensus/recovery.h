@@ -1,9 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <random>
 #include <string>
-#include <vector>
 
 #include "replication/consensus/process_state.h"
 #include "replication/consensus/record_client.h"
@@ -23,6 +23,8 @@ class Recovery {
   void cancel_recovery() { pending_.reset(); }
   bool is_pending() const { return pending_.has_value(); }
   void handle_tick();
+  /// Precedes a candidacy in `epoch`. If that starts a recovery, drops the entries that its plan excludes.
+  void discard_entries(Epoch epoch);
 
  private:
   struct PendingRecovery {
@@ -46,6 +48,8 @@ class Recovery {
   RecordClient& records_;
   std::mt19937_64 random_;
   std::optional<PendingRecovery> pending_;
+  /// RecoveryPlan::max_index by generation, for each swap that can still land.
+  std::map<std::uint64_t, LogIndex> max_indexes_;
 };
 
 }  // namespace crpc::replication::detail::agreement

@@ -49,6 +49,8 @@ class ReplicatedLog {
   /// Log matching: returns false, and changes nothing, unless this log has the entry that precedes the batch.
   /// Otherwise it stores the batch, and drops only entries from the first conflict on.
   bool merge_batch(const EntryBatch& batch);
+  /// Drops the uncommitted entries after `last_index`. On disk, the next append_entry does that.
+  void truncate(LogIndex last_index);
   void raise_commit_index(LogIndex index);
   std::optional<CommittedEntry> take_committed_entry();
   /// Drops the entries up to `index` from memory, as far as they are applied and durable. Freeing takes time,
@@ -70,7 +72,6 @@ class ReplicatedLog {
 
   const Slot& get_slot(LogIndex index) const { return slots_[index - get_base().index - 1]; }
   void push_slot(LogEntry entry, StorageOperationId operation);
-  void truncate(LogIndex last_index);
 
   LogStorage* storage_;
   LogSummary summary_;

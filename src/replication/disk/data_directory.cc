@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "replication/disk/checkpoint_file.h"
+#include "replication/disk/commit_hint_file.h"
 #include "replication/disk/instance_marker.h"
 #include "replication/disk/segment_writer.h"
 #include "replication/disk/shard_count_file.h"
@@ -32,6 +33,7 @@ class DataDirectory final : public LogStorage {
     directory_id_ = replayed.segments.directory_id;
     segment_writer_.emplace(*files_, std::move(replayed.segments), segment_bytes);
     marker_.emplace(*files_);
+    commit_hint_file_.emplace(*files_, directory_id_);
     recovered_log_ = {directory_id_,
                       marker_->get_id(),
                       {state.cluster_id, state.shard_index},
@@ -39,7 +41,8 @@ class DataDirectory final : public LogStorage {
                       {state.checkpoint_epoch, state.checkpoint_index},
                       state.checkpoint_bytes,
                       std::move(replayed.entries),
-                      read_shard_count(*files_, state.cluster_id)};
+                      read_shard_count(*files_, state.cluster_id),
+                      commit_hint_file_->read_position()};
     checkpoint_number_ = state.checkpoint_number;
     if (checkpoint_number_ != 0) {
       checkpoint_reader_.emplace(*files_, FileIdentity{directory_id_, checkpoint_number_},
@@ -64,6 +67,10 @@ class DataDirectory final : public LogStorage {
     read_chunks_.pop_front();
     --requested_chunk_count_;
     return chunk;
+  }
+
+  void save_commit_hint(const LogPosition& position) override {
+    post_disk_task(DiskLane::kBackground, [this, position] { commit_hint_file_->write_position(position); });
   }
 
   void save_shard_count(ClusterId cluster_id, std::uint32_t shard_count) override {
@@ -237,6 +244,7 @@ class DataDirectory final : public LogStorage {
   std::vector<Operation> group_;
 
   // DiskLane::kBackground.
+  std::optional<CommitHintFile> commit_hint_file_;
   std::optional<CheckpointReader> checkpoint_reader_;
   std::optional<CheckpointWriter> checkpoint_writer_;
 

@@ -24,6 +24,7 @@ static void write_status(MessageWriter& writer, const ReplicaStatus& status) {
   writer.write_field(status.record ? encode_record(*status.record) : std::string());
   writer.write_field(status.recent_peers);
   writer.write_field(status.reported_loss);
+  writer.write_field(status.known_commit_index);
 }
 
 static bool read_status(MessageReader& reader, ReplicaStatus& status) {
@@ -36,6 +37,7 @@ static bool read_status(MessageReader& reader, ReplicaStatus& status) {
   reader.read_field(record);
   reader.read_field(status.recent_peers);
   reader.read_field(status.reported_loss);
+  reader.read_field(status.known_commit_index);
   try {
     if (!record.empty()) status.record = decode_record(record, "in a replica's status");
   } catch (const Error&) {

@@ -79,7 +79,8 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
                        .backups = has_failed ? std::vector<BackupStatus>() : list_backups(source),
                        .cluster_id = source.cluster_id,
                        .record = source.record,
-                       .recent_peers = source.recent_peers};
+                       .recent_peers = source.recent_peers,
+                       .known_commit_index = source.known_commit_index};
   if (source.epoch > 0) serving_.set_history({consensus_.get_cluster_id(), source.epoch});
   serving_.set_reasons(status.reason, describe_refusal(status));
   publish_gauges(status, source);

@@ -229,6 +229,74 @@ TEST_F(OperatorRecoveryTest, ToolAsksTheNextMembers) {
   EXPECT_THAT(crpc_tool::list_record_addresses(record), Contains(get_node_address(kE)));
 }
 
+TEST_F(OperatorRecoveryTest, ReplacedReplicaLeadsTheToolToItsCopyAfterTheStoreIsLost) {
+  start_operated_shard();
+  shard->block_node(kC, 1);
+  commit_command();
+  cut_all_power();
+  shard->block_node(kC, -1);
+  shard->get_store().create_cluster(kService, {get_record().addresses});
+  start_all_processes();
+  move_shard(kD, kE, kC);
+  run_for(seconds(2));
+  EXPECT_EQ(propose_recovery().plan.last_index, get_consensus(kA).get_last_position().index);
+}
+
+class UncommittedEntryTest : public OperatorRecoveryTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  /// Cuts A off with three uncommitted entries, and restarts it if the parameter says so.
+  void SetUp() override {
+    start_operated_shard();
+    run_for(milliseconds(200));
+    commit_index = get_status(kA).commit_index;
+    shard->block_node(kA, 1);
+    for (int count = 0; count < 3; ++count) shard->get_process(kA)->submit_command(8);
+    run_for(milliseconds(10));
+    if (GetParam()) restart_process(kA);
+  }
+  void replace_backups_with_empty_ones() {
+    for (const std::size_t node_index : {kB, kC}) {
+      shard->kill_process(node_index);
+      shard->get_disk(node_index).erase();
+    }
+    shard->block_node(kA, -1);
+    start_all_processes();
+    run_for(seconds(2));
+  }
+
+  LogIndex commit_index = 0;
+};
+
+TEST_P(UncommittedEntryTest, RecoveryDiscardsWhatALaterPrimaryMayHaveRejected) {
+  run_for(seconds(3));
+  ASSERT_GT(get_record().commit_epoch, 1);
+  replace_backups_with_empty_ones();
+  const crpc_tool::RecoveryProposal proposal = propose_recovery();
+  EXPECT_EQ(proposal.confirmation, fmt::format("1:{}", commit_index));
+  const std::string whole_log = fmt::format("1:{}", commit_index + 3);
+  EXPECT_THAT(proposal.description, HasSubstr(whole_log));
+  EXPECT_EQ(crpc_tool::propose_recovery(tool->fetch_report(), whole_log).plan.max_index, UINT64_MAX);
+  recover_shard();
+  wait_until_healthy();
+  cut_all_power();
+  start_all_processes();
+  // Only the recovery's empty entry follows.
+  EXPECT_EQ(get_consensus(kA).get_last_position().index, commit_index + 1);
+  expect_convergence();
+}
+
+TEST_P(UncommittedEntryTest, RecoveryKeepsThemIfAllThreeCopiesShowNoLaterCommit) {
+  wait_until([&] { return get_record().epoch == 2; });
+  cut_all_power();
+  shard->block_node(kA, -1);
+  shard->get_store().set_records(kService, {get_record()});
+  start_all_processes();
+  run_for(seconds(2));
+  EXPECT_EQ(propose_recovery().confirmation, fmt::format("1:{}", commit_index + 3));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutRestart, UncommittedEntryTest, ::testing::Bool());
+
 class ForeignDirectoryTest : public OperatorRecoveryTest {
  protected:
   /// Stops the shard and creates its record anew. C gets a longer log of another cluster.

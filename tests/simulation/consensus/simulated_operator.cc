@@ -19,7 +19,8 @@ ReplicaStatus make_replica_status(const Consensus& consensus) {
       .has_state = source.has_state,
       .cluster_id = source.cluster_id,
       .record = source.record,
-      .recent_peers = source.recent_peers};
+      .recent_peers = source.recent_peers,
+      .known_commit_index = source.known_commit_index};
   for (const PeerStatus& peer : source.peers) status.backups.push_back({peer.process.address});
   return status;
 }

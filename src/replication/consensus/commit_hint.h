@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "replication/consensus/process_state.h"
+#include "replication/consensus/record_client.h"
+
+namespace crpc::replication::detail::agreement {
+
+/// Keeps a recent commit position in the data directory. Only a recovery uses it, to tell the entries that a
+/// later epoch may have rejected (journal/bugs/recover-applies-not-executed-calls.md).
+class CommitHint {
+ public:
+  CommitHint(ProcessState& process, const std::optional<LogPosition>& stored_position)
+      : process_(process), position_(stored_position), initial_commit_(get_commit()) {}
+
+  void handle_tick() {
+    if (process_.storage == nullptr || !has_learned_commit() || get_commit() == position_ ||
+        process_.now < next_save_time_)
+      return;
+    position_ = get_commit();
+    next_save_time_ = process_.now + kSaveInterval;
+    process_.storage->save_commit_hint(get_commit());
+  }
+
+  /// Returns the last entry that is known to be committed. Returns nothing if the process knows only its
+  /// checkpoint, which can be far behind. `record` may be null.
+  std::optional<LogIndex> find_commit_index(const ShardRecord* record) const {
+    const ReplicatedLog& log = process_.log;
+    bool is_known = process_.storage == nullptr || has_learned_commit();
+    LogIndex index = log.get_commit_index();
+    for (const LogPosition& position : {position_.value_or(LogPosition{}),
+                                        record != nullptr ? get_commit_position(*record) : LogPosition{}}) {
+      if (position.index == 0 || !log.contains(position)) continue;
+      is_known = true;
+      index = std::max(index, position.index);
+    }
+    return is_known ? std::optional(index) : std::nullopt;
+  }
+
+ private:
+  static constexpr Duration kSaveInterval = std::chrono::milliseconds(100);
+
+  LogPosition get_commit() const { return process_.log.get_position(process_.log.get_commit_index()); }
+  bool has_learned_commit() const { return get_commit() != initial_commit_; }
+
+  ProcessState& process_;
+  std::optional<LogPosition> position_;
+  const LogPosition initial_commit_;
+  RunTime next_save_time_{};
+};
+
+}  // namespace crpc::replication::detail::agreement
