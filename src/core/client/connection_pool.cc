@@ -61,9 +61,11 @@ ConnectionPool::ConnectionPool(CoreContext& context, CallQueues& queues, std::si
       connections_(context.client_id = draw_random<std::uint64_t>(context.entropy)) {}
 
 Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::string& service_name,
-                                          std::uint32_t connection_index, bool follows_redirects) {
-  const std::string key = fmt::format("{}={}#{}{}", server.to_string(), service_name, connection_index,
-                                      follows_redirects ? ">" : "");
+                                          std::uint32_t connection_index, bool follows_redirects,
+                                          KeyScope key_scope) {
+  const std::string key =
+      fmt::format("{}={}#{}{}{}", server.to_string(), service_name, connection_index,
+                  follows_redirects ? ">" : "", key_scope == KeyScope::kOwnIdentity ? "!" : "");
   // The newest peer comes first, because an older one may follow an outdated lookup.
   const auto [begin, end] = peers_.equal_range(key);
   for (auto entry = end; entry != begin;) {
@@ -86,6 +88,7 @@ Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::s
                                          service_name))
           ->second;
   peer.key = key;
+  peer.key_scope = key_scope;
   peer.name_listener = std::move(listener);
   peers_by_id_[id] = &peer;
   return peer;
@@ -98,8 +101,8 @@ Peer* ConnectionPool::find_peer(std::uint64_t id) const {
 
 void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const ServerName& server,
                                  const SessionOptions& options) {
-  Peer& peer =
-      find_or_create_peer(server, options.service_name, options.connection_index, session->follows_redirects);
+  Peer& peer = find_or_create_peer(server, options.service_name, options.connection_index,
+                                   session->follows_redirects, session->key_scope);
   if (peer.get_session_count() == kMaxSessionsPerConnection) {
     throw Error(fmt::format("this endpoint already has the maximum of {} sessions to {}",
                             kMaxSessionsPerConnection, server.to_string()));

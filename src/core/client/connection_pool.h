@@ -77,7 +77,7 @@ class ConnectionPool {
   void update_receiving_connection(TimePoint now);
   void send_bulk_batch(ClientConnection& connection);
   Peer& find_or_create_peer(const ServerName& server, const std::string& service_name,
-                            std::uint32_t connection_index, bool follows_redirects);
+                            std::uint32_t connection_index, bool follows_redirects, KeyScope key_scope);
   void erase_unused_peer(Peer& peer, TimePoint now);
 
   /// As open_authenticated for a Welcome or a Notice, and sets `parameters`.
