@@ -32,6 +32,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot take over, because etcd is unreachable or lacks its current record."
+      - alert: CrpcShardRolledBack
+        expr: max by (job, shard) (crpc_replica_has_reported_loss) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A client has seen commits that shard {{ $labels.shard }} of {{ $labels.job }} has lost. It gets no answer until `crpc shard recover` accepts that.
   - name: crpc-calls
     rules:
       - alert: CrpcUnknownOutcomes

@@ -84,6 +84,7 @@ struct ReplicaStatus {
   X(is_ready, gauge, "1 while the replica is a current member")                                    \
   X(is_healthy, gauge, "1 while the replica is a primary with two current backups")                \
   X(has_store_error, gauge, "1 while the store is unreachable or outdated, so no takeover works")  \
+  X(has_reported_loss, gauge, "1 from a client's report of a rollback until a recovery")           \
   X(member_changes, counter, "Changes of members that the replica has made")                       \
   X(store_errors, counter, "Requests to the configuration store that failed")                      \
   X(takeovers, counter, "Times that the replica became the primary")                               \

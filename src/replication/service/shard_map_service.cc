@@ -57,7 +57,7 @@ ShardLocation ShardMapService::get_own_location() const {
   return location;
 }
 
-void ShardMapService::handle_request(ServerCall call) {
+void ShardMapService::handle_request(ServerCall call, const ReplicatedState* state) {
   const std::optional<ShardMapRequest> request = decode_client_message<ShardMapRequest>(call.request());
   if (!request) return call.refuse("the request for the shard map does not parse", Status::kInvalidMessage);
   if (request->service != service_)
@@ -66,8 +66,13 @@ void ShardMapService::handle_request(ServerCall call) {
   const ClusterId expected_id = request->cluster_id.value_or(0);
   const bool is_other_cluster = expected_id != 0 && expected_id != get_cluster_id();
   if (is_other_cluster || request->shard_index != initial_record_.shard_index || request->max_wait_ms == 0 ||
-      !may_wait_ || get_own_location().epoch > request->known_epoch)
-    return answer_request(call, request->shard_index);
+      !may_wait_ || get_own_location().epoch > request->known_epoch) {
+    const bool has_claims =
+        request->claims && state != nullptr && request->shard_index == initial_record_.shard_index;
+    return answer_request(
+        call, request->shard_index,
+        has_claims ? inspect_claims(*state, *request->claims) : std::vector<ClaimFinding>());
+  }
   const std::uint64_t id = ++request_count_;
   waiting_requests_.emplace(
       id, WaitingRequest{std::move(call), request->known_epoch, request->is_primary_silent});
@@ -102,10 +107,12 @@ void ShardMapService::stop_waiting() {
     answer_request(entry.second.call, initial_record_.shard_index);
 }
 
-void ShardMapService::answer_request(ServerCall& call, std::uint32_t shard_index) {
+void ShardMapService::answer_request(ServerCall& call, std::uint32_t shard_index,
+                                     std::vector<ClaimFinding> findings) {
   const std::uint32_t own_index = initial_record_.shard_index;
   ShardMap map;
   map.cluster_id = get_cluster_id();
+  map.findings = std::move(findings);
   map.shard_count = initial_record_.shard_count;
   for (const ShardRecord& record : records_) {
     if (shard_index == kAllShards || shard_index == record.shard_index)

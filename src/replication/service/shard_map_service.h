@@ -4,6 +4,7 @@
 
 #include "crpc/replication/configuration_store.h"
 #include "replication/consensus/consensus.h"
+#include "replication/service/claim_check.h"
 #include "replication/service/log_mailbox.h"
 #include "replication/service/serving_state.h"
 
@@ -17,8 +18,8 @@ class ShardMapService {
                   const Consensus& consensus, const ServingState& serving, ConfigurationStore& store,
                   Endpoint& endpoint, std::shared_ptr<LogMailbox> mailbox);
 
-  /// The handler of kGetShardMapMethod.
-  void handle_request(ServerCall call);
+  /// The handler of kGetShardMapMethod. `state` is null while a snapshot job has it.
+  void handle_request(ServerCall call, const ReplicatedState* state = nullptr);
   /// Answers the requests that waited for a higher epoch. Call it on each turn.
   void poll();
   /// Answers all requests, now and later, without a wait.
@@ -29,7 +30,7 @@ class ShardMapService {
  private:
   ClusterId get_cluster_id() const;
   ShardLocation get_own_location() const;
-  void answer_request(ServerCall& call, std::uint32_t shard_index);
+  void answer_request(ServerCall& call, std::uint32_t shard_index, std::vector<ClaimFinding> findings = {});
   /// Starts to read the records of the other shards, unless they are recent.
   void refresh_records();
 

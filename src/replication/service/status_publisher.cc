@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "crpc/replication/recovery.h"
+
 namespace crpc::replication::detail {
 namespace {
 
@@ -82,6 +84,9 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
                        .recent_peers = source.recent_peers,
                        .known_commit_index = source.known_commit_index};
   if (source.epoch > 0) serving_.set_history({consensus_.get_cluster_id(), source.epoch});
+  if (state != nullptr) reported_loss_ = state->get_reported_loss();
+  if (get_recovery_generation(reported_loss_.epoch) >= get_recovery_generation(source.epoch))
+    status.reported_loss = reported_loss_.description;
   serving_.set_reasons(status.reason, describe_refusal(status));
   publish_gauges(status, source);
   if (state != nullptr) {
@@ -89,7 +94,7 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
     statistics_.completion_record_bytes.set_value(state->get_record_bytes());
   }
   const auto get_essentials = [](const ReplicaStatus& other) {
-    return std::tuple(other.role, other.epoch, other.is_ready, other.is_serving);
+    return std::tuple(other.role, other.epoch, other.is_ready, other.is_serving, other.reported_loss.empty());
   };
   const bool has_changed = get_essentials(status) != get_essentials(status_);
   const std::scoped_lock lock(mutex_);
@@ -105,6 +110,7 @@ void StatusPublisher::publish_gauges(const ReplicaStatus& status, const Consensu
   statistics_.is_ready.set_value(status.is_ready);
   statistics_.is_healthy.set_value(status.is_healthy);
   statistics_.has_store_error.set_value(!status.store_error.empty());
+  statistics_.has_reported_loss.set_value(!status.reported_loss.empty());
   statistics_.commit_index.set_value(status.commit_index);
   statistics_.applied_index.set_value(status.applied_index);
   statistics_.lag_entries.set_value(lag_entries);

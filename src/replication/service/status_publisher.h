@@ -40,6 +40,7 @@ class StatusPublisher {
   const Consensus& consensus_;
   ServingState& serving_;
   ReplicaStatistics& statistics_;
+  ReportedLoss reported_loss_;
   Summary summary_{};
   TimePoint next_time_;
   mutable std::mutex mutex_;

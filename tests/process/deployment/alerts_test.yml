@@ -25,6 +25,15 @@ tests:
       - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="CrpcStoreUnusable",shard="0"}', value: 1}]
+  - name: a client has found a rollback of shard 0
+    interval: 15s
+    input_series:
+      - {series: 'crpc_replica_has_reported_loss{job="bank",shard="0",instance="a"}', values: 0x38 1x2}
+      - {series: 'crpc_replica_has_reported_loss{job="bank",shard="1",instance="b"}', values: 0x41}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="CrpcShardRolledBack",shard="0"}', value: 1}]
   - name: shard 0 keeps changing its primary, a new replica joins shard 1, and shard 2 is recovered
     interval: 15s
     input_series:
