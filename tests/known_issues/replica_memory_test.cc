@@ -35,7 +35,8 @@ TEST_F(KnownIssueReplicaMemoryTest, ResponsesOfAFormerPrimaryDoNotBlockItsLog) {
 
 // See journal/soak.md.
 TEST_F(KnownIssueReplicaMemoryTest, ConnectionsExpireAlthoughEveryNewPrimaryHasJustRestarted) {
-  options.replica.resolution_timeout = 2s;
+  options.replica.server.tuning.idle_timeout = 2s;
+  options.replica.resolution_timeout = 1s;
   start_shard();
   for (const std::size_t primary_index : {1, 2, 0, 1, 2, 0, 1, 2, 0}) {
     crpc::testing::Node& writer = simulation.add_client();

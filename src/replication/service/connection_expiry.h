@@ -14,7 +14,8 @@ namespace crpc::replication::detail {
 class ConnectionExpiry {
  public:
   /// A gap between two turns counts as `max_step` at most.
-  ConnectionExpiry(Duration timeout, Duration max_step) : timeout_(timeout), max_step_(max_step) {}
+  ConnectionExpiry(Duration timeout, Duration idle_timeout, Duration max_step)
+      : timeout_(timeout), validity_period_(idle_timeout / 2), max_step_(max_step) {}
 
   /// Call it on each turn in which `state` is readable, and before an entry of a new `epoch` is applied.
   void advance_time(const ReplicatedState& state, Epoch epoch, bool is_shard_serving, TimePoint now) {
@@ -32,24 +33,28 @@ class ConnectionExpiry {
   /// No connection of an earlier serving period is usable in a new one.
   void begin_period(const ReplicatedState& state) {
     end_period(state);
-    handles_.clear();
+    earlier_handles_.clear();
+    ended_handles_.clear();
     auto period_end = period_ends_.begin();
     for (const ConnectionHandle handle : state.list_connections()) {
       while (period_end->handle < handle) ++period_end;
-      handles_.push_back({handle, period_end->start_time});
+      earlier_handles_.push_back({handle, period_end->start_time});
     }
   }
-  void add_handle(ConnectionHandle handle) { handles_.push_back({handle, served_time_}); }
+  /// The connection of `handle` has ended on this primary.
+  void add_handle(ConnectionHandle handle) { ended_handles_.push_back({handle, served_time_}); }
 
   /// Call it on each turn of the period. Returns kExpire records.
   ByteBuffer take_due_records(const ReplicatedState& state) {
     constexpr std::size_t kMaxRecordBytes = std::size_t{16} << 10;
     ByteBuffer records;
-    for (; !handles_.empty() && served_time_ - handles_.front().start_time >= timeout_ &&
-           records.size() < kMaxRecordBytes;
-         handles_.pop_front()) {
-      if (state.has_connection(handles_.front().handle))
-        append_record(records, RecordKind::kExpire, handles_.front().handle);
+    for (std::deque<DetachedHandle>* handles : {&earlier_handles_, &ended_handles_}) {
+      for (; !handles->empty() && served_time_ - handles->front().start_time >= timeout_ &&
+             records.size() < kMaxRecordBytes;
+           handles->pop_front()) {
+        if (state.has_connection(handles->front().handle))
+          append_record(records, RecordKind::kExpire, handles->front().handle);
+      }
     }
     return records;
   }
@@ -57,7 +62,7 @@ class ConnectionExpiry {
  private:
   struct DetachedHandle {
     ConnectionHandle handle;
-    /// A value of `served_time_`.
+    /// The value of `served_time_` from which its client starts no call on the connection.
     Duration start_time;
   };
 
@@ -65,18 +70,22 @@ class ConnectionExpiry {
     while (period_ends_.size() > 1 && served_time_ - period_ends_[1].start_time >= timeout_)
       period_ends_.pop_front();
     if (period_ends_.empty() || period_ends_.back().handle < state.get_last_handle())
-      period_ends_.push_back({state.get_last_handle(), served_time_});
+      period_ends_.push_back({state.get_last_handle(), served_time_ + validity_period_});
   }
 
   const Duration timeout_;
+  /// An idle client does not notice the end of a period, and transmits a new call without a probe for this
+  /// long; see Liveness::has_recent_ack.
+  const Duration validity_period_;
   const Duration max_step_;
   Duration served_time_{};
   TimePoint last_time_;
   std::optional<Epoch> epoch_;
   /// In ascending order. Each also stands for the lower handles.
   std::deque<DetachedHandle> period_ends_;
-  /// Of the present serving period.
-  std::deque<DetachedHandle> handles_;
+  /// Each is in order of `start_time`: the connections of earlier periods, and those that ended in this one.
+  std::deque<DetachedHandle> earlier_handles_;
+  std::deque<DetachedHandle> ended_handles_;
 };
 
 }  // namespace crpc::replication::detail

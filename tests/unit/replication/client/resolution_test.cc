@@ -270,7 +270,7 @@ TEST_F(ShardedResolutionTest, ClusterThatWasCreatedAnewNeitherResolvesNorRunsACa
 }
 
 TEST_F(ShardedTest, OutcomeIsUnknownOnceTheShardHasExpiredTheConnection) {
-  start_cluster({.replica = {.resolution_timeout = 1s}});
+  start_cluster({.replica = {.server = {.tuning = {.idle_timeout = 2s}}, .resolution_timeout = 1s}});
   const Session session = connect_shard();
   simulation_.partition_one_way(get_primary(), client_);
   const TrackedCall& call = submit_command(session, {.timeout = 60s});
@@ -281,6 +281,21 @@ TEST_F(ShardedTest, OutcomeIsUnknownOnceTheShardHasExpiredTheConnection) {
   client_.resume();
   expect_failure(call.result, Status::kOutcomeUnknown, Execution::kUnknown, "no longer has the outcomes");
   EXPECT_EQ(count_effects(call), 1U);
+}
+
+TEST_F(ShardedTest, NewCallOfAnIdleClientRunsAtAnyTimeAfterATakeover) {
+  start_cluster({.replica = {.server = {.tuning = {.idle_timeout = 8s}}, .resolution_timeout = 500ms}});
+  const Session session = connect_shard();
+  for (const Duration idle_duration : {1000ms, 3900ms, 4100ms, 6000ms}) {
+    simulation_.run_for(50ms);  // The client acknowledges its last call, and then sends nothing.
+    Node& primary = get_primary();
+    primary.crash();
+    simulation_.run_for(idle_duration);
+    expect_success(submit_command(session));
+    primary.start();
+    simulation_.run_for(1s);
+    expect_success(submit_command(session));
+  }
 }
 
 }  // namespace

@@ -264,8 +264,14 @@ TEST_F(ResolutionTest, LargeOutcomesAreResolvedInParts) {
   EXPECT_GE(resolved_count, 1);
 }
 
+/// Half of `idle_timeout` precedes `resolution_timeout`.
+void expire_two_seconds_after_takeover(ReplicaOptions& options) {
+  options.server.tuning.idle_timeout = 2s;
+  options.resolution_timeout = 1s;
+}
+
 TEST_F(ResolutionTest, RecordsExpireAfterTheTimeoutOfServedTime) {
-  options.replica.resolution_timeout = 2s;
+  expire_two_seconds_after_takeover(options.replica);
   start_shard();
   const detail::ConnectionProof proof = lose_one_answer();
   simulation.run_for(1500ms);
@@ -276,7 +282,7 @@ TEST_F(ResolutionTest, RecordsExpireAfterTheTimeoutOfServedTime) {
 }
 
 TEST_F(ResolutionTest, AnOutageOrAClockJumpExpiresNothing) {
-  options.replica.resolution_timeout = 2s;
+  expire_two_seconds_after_takeover(options.replica);
   start_shard();
   const detail::ConnectionProof proof = lose_one_answer();
   const std::size_t primary_index = wait_for_primary();
@@ -293,7 +299,7 @@ TEST_F(ResolutionTest, AnOutageOrAClockJumpExpiresNothing) {
 }
 
 TEST_F(ResolutionTest, FrequentTakeoversNeitherPostponeNorHastenAnExpiry) {
-  options.replica.resolution_timeout = 2s;
+  expire_two_seconds_after_takeover(options.replica);
   start_shard();
   for (const std::size_t primary_index : {1, 2, 0, 1, 2, 0}) {
     open_connection(wait_for_primary());
@@ -305,7 +311,7 @@ TEST_F(ResolutionTest, FrequentTakeoversNeitherPostponeNorHastenAnExpiry) {
 }
 
 TEST_F(ResolutionTest, BackupCountsNoOutageTowardsAnExpiry) {
-  options.replica.resolution_timeout = 2s;
+  expire_two_seconds_after_takeover(options.replica);
   start_shard();
   open_connection(0);
   transfer_primary(1);
