@@ -238,6 +238,8 @@ bool Replica::drain(SaturatingDuration timeout) {
   for (bool is_idle = false;;) {
     if (get_server().drain(std::clamp(get_remaining_time(), Duration::zero(), kLastAnswerGracePeriod)))
       return true;
+    // A stopped server takes no task. Its drain fails at once, and its statistics no longer change.
+    if (!get_server().post_task(0, [](Endpoint&) {})) return false;
     const bool was_idle = std::exchange(is_idle, get_server().get_statistics().deferred_calls == 0);
     if ((is_idle && was_idle) || get_remaining_time() <= Duration::zero()) return is_idle;
   }

@@ -1,6 +1,7 @@
 // Replicas on real threads, sockets, a directory store and data directories.
 
 #include <filesystem>
+#include <future>
 #include <latch>
 #include <thread>
 
@@ -248,6 +249,29 @@ TEST_F(ThreadedReplicaTest, MembersWorkBeforeStartAndAfterStop) {
   EXPECT_THAT(outcomes, ::testing::ElementsAre(HasSubstr("unavailable/not_executed"),
                                                HasSubstr("closed/not_executed")));
   EXPECT_TRUE(replica.drain(1s));
+}
+
+TEST_F(ThreadedReplicaTest, StopEndsADrainThatWaitsForADeferredCall) {
+  constexpr MethodId kDeferMethod = 99;
+  std::promise<ServerCall> deferred_call;
+  for (std::size_t index = 1; index < kReplicaCount; ++index) start_replica(index);
+  replicas_[0] = std::make_unique<ListReplica>(make_options(0));
+  Replica& replica = replicas_[0]->replica;
+  replica.get_server().register_method(kDeferMethod,
+                                       [&](ServerCall call) { deferred_call.set_value(std::move(call)); });
+  replica.start();
+  for (std::size_t index = 0; index < kReplicaCount; ++index) wait_until_ready(index);
+  Client client({.credentials = key_});
+  client.open_session(addresses_[0], {.service_name = make_shard_service_name("list", 0, 1)})
+      .call(kDeferMethod, ByteView(), {.timeout = 1h, .wait_for_ready = true}, [](const CallResult&) {});
+  std::future<ServerCall> call = deferred_call.get_future();
+  ASSERT_EQ(call.wait_for(60s), std::future_status::ready);
+
+  std::future<bool> drain = std::async(std::launch::async, [&] { return replica.drain(120s); });
+  while (!replica.can_be_spared()) std::this_thread::sleep_for(1ms);
+  replica.stop();
+  EXPECT_EQ(drain.wait_for(60s), std::future_status::ready);
+  EXPECT_FALSE(drain.get());
 }
 
 }  // namespace
