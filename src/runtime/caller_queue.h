@@ -10,7 +10,8 @@
 namespace crpc::detail {
 
 /// Batches of work, served round-robin by caller and in FIFO order within a caller. A batch stays queued
-/// until `Batch::is_exhausted`. `Batch` derives from ListHook<Batch>.
+/// until `Batch::is_exhausted`. `Batch` derives from ListHook<Batch>, and has `calls` and
+/// `count_claimed_calls`.
 template <class Batch>
 class CallerQueue {
  public:
@@ -23,7 +24,29 @@ class CallerQueue {
     Caller& caller = callers_.try_emplace(caller_id, caller_id).first->second;
     if (caller.batches.empty()) turns_.push_back(caller);
     batches_.push_back(*batch);
+    caller.call_count += batch->calls.size();
     caller.batches.push_back(std::move(batch));
+    if (caller_id != longest_caller_id_ && count_calls(caller_id) > count_calls(longest_caller_id_))
+      longest_caller_id_ = caller_id;
+  }
+  /// Returns the backlog of a caller. It may include calls that have expired in the middle of its queue.
+  std::size_t count_calls(std::uint64_t caller_id) const {
+    const auto position = callers_.find(caller_id);
+    if (position == callers_.end()) return 0;
+    const BatchList& batches = position->second.batches;
+    return position->second.call_count - batches.front()->count_claimed_calls() -
+           (batches.size() > 1 ? batches.back()->count_claimed_calls() : 0);
+  }
+  /// Returns the newest batch of the caller that last had the longest backlog after a push_batch, or null
+  /// unless that backlog exceeds `min_call_count`.
+  Batch* find_excess_batch(std::size_t min_call_count) {
+    while (count_calls(longest_caller_id_) > min_call_count) {
+      Caller& caller = callers_.at(longest_caller_id_);
+      if (!caller.batches.back()->is_exhausted()) return caller.batches.back().get();
+      if (caller.batches.size() == 1) break;
+      remove_batch(caller, std::prev(caller.batches.end()));
+    }
+    return nullptr;
   }
   /// Returns the oldest batch of the next caller, who then goes last. Requires !empty().
   std::shared_ptr<Batch> take_turn() {
@@ -65,17 +88,21 @@ class CallerQueue {
 
     std::uint64_t id;
     BatchList batches;
+    /// In `batches`, claimed or not.
+    std::size_t call_count = 0;
   };
 
   // Another thread may hold the last reference, so the batch must leave the list before its destruction.
   static void remove_batch(Caller& caller, typename BatchList::iterator position) {
     unlink_element<Batch>(**position);
+    caller.call_count -= (*position)->calls.size();
     caller.batches.erase(position);
   }
 
   std::unordered_map<std::uint64_t, Caller> callers_;
   IntrusiveList<Caller, Caller> turns_;
   IntrusiveList<Batch, Batch> batches_;
+  std::uint64_t longest_caller_id_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -225,6 +225,21 @@ std::size_t WorkerPool::count_fitting_calls(std::size_t call_count) {
   return std::min(call_count, max_queued_calls_ - (enqueued_count_ - claimed_count_));
 }
 
+std::size_t WorkerPool::displace_calls(const Batch& batch, std::size_t free_count,
+                                       std::vector<ServerCall>& refused_calls) {
+  while (free_count < batch.calls.size()) {
+    Batch* const excess_batch =
+        queue_.find_excess_batch(2 * (queue_.count_calls(batch.connection_id) + free_count) + 1);
+    if (excess_batch == nullptr) break;
+    if (QueuedCall* queued = claim_call(*excess_batch)) {
+      refused_calls.push_back(std::move(queued->call));
+      --enqueued_count_;
+      ++free_count;
+    }
+  }
+  return free_count;
+}
+
 void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
   if (calls.empty()) return;
   const TimePoint now = read_time(calls.front().call);
@@ -236,7 +251,8 @@ void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
   std::unique_lock lock(mutex_);
   const bool is_stopped = is_stopped_;
   for (std::shared_ptr<Batch>& batch : batches) {
-    const std::size_t free_count = is_stopped ? 0 : count_fitting_calls(batch->calls.size());
+    const std::size_t free_count =
+        is_stopped ? 0 : displace_calls(*batch, count_fitting_calls(batch->calls.size()), refused_calls);
     for (; batch->calls.size() > free_count; batch->calls.pop_back())
       refused_calls.push_back(std::move(batch->calls.back().call));
     if (batch->calls.empty()) continue;

@@ -94,6 +94,9 @@ class WorkerPool {
   /// While they keep up, a batch may mix connections, and then has kMixedConnectionId.
   struct Batch : ListHook<Batch> {
     bool is_exhausted() const { return next_index.load(std::memory_order_relaxed) >= calls.size(); }
+    std::size_t count_claimed_calls() const {
+      return std::min(next_index.load(std::memory_order_relaxed), calls.size());
+    }
 
     std::vector<QueuedCall> calls;
     /// If set, `calls` has one empty element, and the worker that claims it runs this instead.
@@ -120,6 +123,11 @@ class WorkerPool {
   void split_mixed_batches(TimePoint now);
   /// Returns how many of `call_count` new calls fit the queue. Requires the mutex.
   std::size_t count_fitting_calls(std::size_t call_count);
+  /// Makes room for more than `free_count` calls of `batch`, as long as another connection has twice its
+  /// backlog: it moves that connection's latest calls to `refused_calls`. Returns how many calls then fit.
+  /// Requires the mutex.
+  std::size_t displace_calls(const Batch& batch, std::size_t free_count,
+                             std::vector<ServerCall>& refused_calls);
   /// Returns null once every call of `batch` is taken.
   static QueuedCall* claim_call(Batch& batch);
   /// Makes the calling endpoint run refuse_expired_calls at `time`, unless one does so earlier. Requires the

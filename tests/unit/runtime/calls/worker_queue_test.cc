@@ -79,5 +79,22 @@ TEST_F(WorkerQueueTest, CallThatCannotFinishIsRefusedWhileAllWorkersAreBlocked) 
   EXPECT_EQ(execution_count, 3U);
 }
 
+TEST_F(WorkerQueueTest, FullQueueRefusesCallsOfTheLongestBacklog) {
+  use_new_client();
+  const Session backlogged_session = session;
+  for (int count = 0; count < 1020; ++count) submit_call(kCustom, std::string(200, 'a'), {.timeout = 1h});
+  simulation.run_for(50ms);
+  use_new_client();
+  for (int count = 0; count < 20; ++count) submit_call(kCustom, "a", {.timeout = 10s});
+  for (std::size_t index = 1020; index < calls.size(); ++index)
+    ASSERT_THAT(wait_for_completion(calls[index]), HasResponse(""));
+  const auto is_refused = [](const TrackedCall& call) {
+    return !call.completions.empty() && call.completions[0].status == Status::kServerOverloaded;
+  };
+  // Two calls run, and 1,000 wait.
+  EXPECT_THAT(std::ranges::count_if(calls, is_refused),
+              ::testing::AllOf(::testing::Ge(38), ::testing::Le(40)));
+}
+
 }  // namespace
 }  // namespace crpc::test
