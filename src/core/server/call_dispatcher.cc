@@ -100,9 +100,11 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
 
 [[gnu::always_inline]] inline std::size_t CallDispatcher::count_affordable_calls(MethodId method) const {
   const std::size_t unretained_bytes = replies_.get_unretained_bytes();
+  const std::size_t held_bytes = get_connection().count_small_bytes() + unretained_bytes;
   const std::size_t free_bytes =
-      memory_.lease_free_bytes(unretained_bytes + SideTable::kCallReserveBytes, method);
-  return (free_bytes - std::min(free_bytes, unretained_bytes)) / SideTable::kCallReserveBytes;
+      memory_.lease_free_bytes(unretained_bytes + SideTable::kCallReserveBytes, method, held_bytes);
+  // Each call after the first also adds to `held_bytes`.
+  return ((free_bytes - std::min(free_bytes, unretained_bytes)) / SideTable::kCallReserveBytes + 1) / 2;
 }
 
 inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {

@@ -15,8 +15,10 @@ void SequenceWindow::forget_sequences(std::uint64_t watermark, ServerMemory& mem
   if (count > count_before_wrap) std::memset(states_, 0, count - count_before_wrap);
   watermark_ = watermark;
   for (; !blocks_.empty() && blocks_.front().end_sequence <= watermark; blocks_.pop_front()) {
-    memory.free_block(blocks_.front().storage, ColdCopy::count_storage_bytes(blocks_.front().byte_count));
+    const std::size_t storage_bytes = ColdCopy::count_storage_bytes(blocks_.front().byte_count);
+    memory.free_block(blocks_.front().storage, storage_bytes);
     memory.refund_bytes(kBlockOverheadBytes);
+    retained_bytes_ -= storage_bytes + kBlockOverheadBytes;
   }
 }
 
@@ -59,9 +61,10 @@ void SequenceWindow::free_memory(ServerMemory& memory) {
 void SequenceWindow::retain_answers(const AnswersFrame& run, std::uint64_t end_sequence,
                                     ServerMemory& memory) {
   const ByteView entries = get_payload(run);
-  blocks_.push_back({run.first_sequence, entries.size(), end_sequence,
-                     memory.allocate_block(ColdCopy::count_storage_bytes(entries.size()))});
+  const std::size_t storage_bytes = ColdCopy::count_storage_bytes(entries.size());
+  blocks_.push_back({run.first_sequence, entries.size(), end_sequence, memory.allocate_block(storage_bytes)});
   memory.charge_bytes(kBlockOverheadBytes);
+  retained_bytes_ += storage_bytes + kBlockOverheadBytes;
   ColdCopy::write_bytes(blocks_.back().storage, entries);
   for (std::size_t index = blocks_.size() - 1; index > 0 && blocks_[index - 1].end_sequence > end_sequence;
        --index)

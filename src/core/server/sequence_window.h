@@ -35,6 +35,8 @@ class SequenceWindow {
   std::uint64_t get_watermark() const { return watermark_; }
   /// The client may use 2^order sequences from the watermark on. The order never decreases.
   unsigned get_order() const { return order_; }
+  /// Returns what the retained answers are charged.
+  std::size_t get_retained_bytes() const { return retained_bytes_; }
   /// True if the watermark has passed every call that arrived. It reads the whole window.
   bool is_empty() const {
     return std::all_of(states_, states_ + mask_ + 1,
@@ -120,6 +122,7 @@ class SequenceWindow {
   std::uint64_t watermark_ = 0;
   std::uint32_t mask_ = (1U << kInitialWindowOrder) - 1;
   std::uint8_t order_ = kInitialWindowOrder;
+  std::uint32_t retained_bytes_ = 0;
   /// Owned once the window has grown. A server has a window per connection, so a second pointer would count.
   SequenceState* states_ = initial_states_.data();
   /// In order of sequence. A connection with one call at a time needs only one element.

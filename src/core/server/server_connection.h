@@ -42,6 +42,10 @@ struct ServerConnection : ListHook<ExpiryTag> {
   std::uint64_t get_id() const { return id; }
   /// True if the client may still need the outcome of a call. It reads the whole window.
   bool has_unacknowledged_calls() const { return !side_table.empty() || !window.is_empty(); }
+  /// Returns about what the connection holds of max_server_memory_bytes, apart from large messages.
+  std::size_t count_small_bytes() const {
+    return window.get_retained_bytes() + side_table.count_small_bytes();
+  }
 
   /// Returns null unless acks wait for held calls.
   AckQueue* find_ack_queue() const {

@@ -336,7 +336,7 @@ void ServerEngine::list_connections(std::vector<ConnectionInfo>& output) {
     Bottleneck bottleneck = Bottleneck::kApplication;
     if (connections_.is_retiring(connection)) {
       bottleneck = Bottleneck::kDraining;
-    } else if (!memory_.has_room({connection.client_id, 0, 1})) {
+    } else if (!memory_.has_room({connection.client_id, 0, 1 + connection.count_small_bytes()})) {
       bottleneck = Bottleneck::kServerMemory;
     } else if (running_call_count > 0) {
       bottleneck = Bottleneck::kHandler;

@@ -31,12 +31,12 @@ class ServerMemory {
   }
 
   /// Returns how much small calls of `method` may allocate: `byte_count` or more, if that is free. Responses
-  /// beyond the limit do not take their reserve.
-  std::size_t lease_free_bytes(std::size_t byte_count, MethodId method) const {
+  /// beyond the limit do not take their reserve. A connection must leave as much free as its `held_bytes`.
+  std::size_t lease_free_bytes(std::size_t byte_count, MethodId method, std::size_t held_bytes = 0) const {
     const std::size_t large_bytes =
         std::min(account_.get_large_bytes(), account_.get_limit_bytes() - account_.get_reserve_bytes());
     return small_bytes_.lease_free_amount(
-        byte_count, large_bytes + (is_privileged_method(method) ? 0 : privileged_bytes_));
+        byte_count, large_bytes + (is_privileged_method(method) ? 0 : privileged_bytes_ + held_bytes));
   }
   /// What calls hold, in the sockets that share the limit too.
   std::size_t get_used_bytes() const { return small_bytes_.get_total_amount() + account_.get_large_bytes(); }

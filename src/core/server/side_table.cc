@@ -58,8 +58,10 @@ void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory, const Memory
     memory.charge_message(charge);
     memory.refund_message(std::exchange(entry.charge, charge));
   }
-  if (AnswerEntry* answer = std::exchange(entry.answer, nullptr))
+  if (AnswerEntry* answer = std::exchange(entry.answer, nullptr)) {
+    answer_bytes_ -= sizeof(SideEntry) + answer->get_entry_bytes();
     memory.free_block(answer, answer->get_entry_bytes());
+  }
   entry.request.reset();
   entry.transfer.reset();
   if (std::exchange(entry.running_call, nullptr) != nullptr) --running_call_count_;
@@ -78,6 +80,7 @@ void SideTable::store_answer(SideEntry& entry, AnswerKind kind, ByteView payload
   std::byte* block = memory.allocate_block(sizeof(AnswerEntry) + payload.size());
   AnswerEntry::encode_entry(block, kind, payload);
   entry.answer = reinterpret_cast<AnswerEntry*>(block);
+  answer_bytes_ += sizeof(SideEntry) + entry.answer->get_entry_bytes();
 }
 
 }  // namespace crpc::detail

@@ -50,6 +50,8 @@ class SideTable {
   bool empty() const { return entries_.empty(); }
   /// Includes the held calls, which have no entry.
   std::size_t count_running_calls() const { return running_call_count_; }
+  /// Returns about what the entries and the held calls are charged, apart from large messages.
+  std::size_t count_small_bytes() const { return running_call_count_ * kCallReserveBytes + answer_bytes_; }
   SideEntry* find_entry(std::uint64_t sequence) {
     if (SideEntry* last = find_last_entry(); last == nullptr || last->sequence == sequence) return last;
     const auto position = find_first_from(sequence);
@@ -98,6 +100,8 @@ class SideTable {
 
   EntrySet entries_;
   std::uint32_t running_call_count_ = 0;
+  /// Of the entries that hold an answer, modulo 2^32.
+  std::uint32_t answer_bytes_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -229,5 +229,30 @@ TEST_F(LimitsTest, ResponseOverMemoryLimitIsDelivered) {
   EXPECT_THAT(wait_for_completion(call), HasResponse(make_payload(100'000)));
 }
 
+TEST_F(LimitsTest, SmallDeferredCallsOfOneClientTakeHalfOfTheMemory) {
+  start_nodes({.limits = {.max_server_memory_bytes = 1 << 20}}, {}, {.slot_count = 1024});
+  for (int count = 0; count < 1000; ++count) submit_call(kDefer, make_payload(500), {.timeout = 10s});
+  simulation.run_for(1s);
+  EXPECT_NEAR(static_cast<double>(get_server_statistics().server_memory_bytes) / (1 << 20), 0.5, 0.06);
+  session = add_client().open_session(*server);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+TEST_F(LimitsTest, RetainedAnswersOfADeadClientLeaveMemoryForOthers) {
+  start_nodes({.limits = {.max_server_memory_bytes = 100'000}}, {}, {.slot_count = 1024});
+  const std::string response = make_payload(1000);
+  server->get_endpoint().register_method(kCustom, [&](ServerCall call) { call.respond(as_bytes(response)); });
+  for (int count = 0; count < 2000; ++count) submit_call(kEcho, "");  // These grow the client's windows.
+  wait_for_completion(calls.back());
+  drop_datagrams(DatagramType::kServerData);
+  for (int count = 0; count < 500; ++count) submit_call(kCustom, "");
+  simulation.run_for(10ms);
+  client->crash();
+  drop_filter = {};
+  EXPECT_NEAR(static_cast<double>(get_server_statistics().server_memory_bytes), 50'000, 6000);
+  session = add_client().open_session(*server);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
 }  // namespace
 }  // namespace crpc::test
