@@ -38,8 +38,7 @@ class Consensus::Implementation {
     if (process_.shard.shard_index != options.shard_index) {
       failure_ = fmt::format("the data directory is of shard {}, but this address is in shard {}",
                              process_.shard.shard_index, options.shard_index);
-    } else if (stored_shard_count_ != 0 && options.shard_count != 0 &&
-               stored_shard_count_ != options.shard_count) {
+    } else if (stored_shard_count_ != 0 && stored_shard_count_ != options.shard_count) {
       failure_ = fmt::format(
           "the data directory is of a service with a shard count of {}, but the store's record has one of "
           "{}. "
@@ -78,7 +77,7 @@ class Consensus::Implementation {
   void handle_store_reply(StoreRequestId id, const StoreReply& reply) {
     if (!failure_.empty() || !records_.handle_reply(id, reply)) return;
     const ShardRecord& record = *records_.get_record();
-    if (process_.options.shard_count != 0 && record.shard_count != process_.options.shard_count) {
+    if (record.shard_count != process_.options.shard_count) {
       return fail_process(fmt::format("the shard count in the store has changed from {} to {}",
                                       process_.options.shard_count, record.shard_count));
     }

@@ -17,8 +17,7 @@ namespace crpc::replication::detail {
 struct ConsensusOptions {
   Address address;
   std::uint32_t shard_index = 0;
-  /// Zero skips its checks.
-  std::uint32_t shard_count = 0;
+  std::uint32_t shard_count = 1;
   /// Random and nonzero, and new for each Consensus. It also seeds the random backoff.
   MemberId member_id = 0;
   /// Heartbeats leave ten times as often.

@@ -85,7 +85,7 @@ std::string Recovery::check_record(const ShardRecord& stored) const {
   if (stored.shard_index != process_.shard.shard_index ||
       (stored.cluster_id != process_.shard.cluster_id && has_commits))
     return records_.get_error();
-  if (process_.options.shard_count != 0 && stored.shard_count != process_.options.shard_count) {
+  if (stored.shard_count != process_.options.shard_count) {
     return fmt::format("the store's record has a shard count of {}, but this replica's data has one of {}",
                        stored.shard_count, process_.options.shard_count);
   }

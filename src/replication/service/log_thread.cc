@@ -59,6 +59,7 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
       consensus_(std::in_place,
                  ConsensusOptions{.address = assignment.address,
                                   .shard_index = shard_index_,
+                                  .shard_count = assignment.record.shard_count,
                                   .member_id = std::max<MemberId>(host.draw_integer(), 1),
                                   .election_timeout = options.election_timeout,
                                   .max_log_bytes = options.max_log_bytes,
@@ -297,15 +298,13 @@ std::string LogThread::request_handover(const std::optional<Address>& target) {
   return has_failed() ? failure_ : consensus_->request_handover(target);
 }
 
-std::string LogThread::request_recovery(const LogPosition& expected_position) {
+std::string LogThread::request_recovery(const LogPosition& last_position,
+                                        const std::optional<RecoveryPlan>& plan) {
   if (has_failed()) return failure_;
-  if (const LogPosition position = consensus_->get_status().last_position;
-      position.epoch != expected_position.epoch || position.index < expected_position.index) {
-    return fmt::format("the log now ends with entry {} of epoch {}, not with entry {} of epoch {}",
-                       position.index, position.epoch, expected_position.index, expected_position.epoch);
-  }
+  const auto unix_time = std::chrono::floor<std::chrono::seconds>(host_.get_wall_time().time_since_epoch());
   request_turn();
-  return consensus_->request_recovery();
+  return consensus_->request_recovery(
+      {static_cast<std::uint64_t>(std::max<std::int64_t>(unix_time.count(), 0)), last_position, plan});
 }
 
 void LogThread::request_leave() {

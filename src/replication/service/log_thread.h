@@ -58,7 +58,7 @@ class LogThread final : private ConsensusHost {
   ReplicaStatus refresh_status();
   /// See Consensus. They return why the request is impossible, or an empty string.
   std::string request_handover(const std::optional<Address>& target);
-  std::string request_recovery(const LogPosition& expected_position);
+  std::string request_recovery(const LogPosition& last_position, const std::optional<RecoveryPlan>& plan);
   void request_leave();
   /// Precedes a drain of the server, which would wait for them.
   void stop_waiting_requests() { shard_map_.stop_waiting(); }

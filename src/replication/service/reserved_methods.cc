@@ -137,7 +137,12 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
       });
   register_operator_method(
       endpoint, kRecoverShard, "replication.RecoverShard", [this](const RecoverRequest& request, auto& call) {
-        answer_operator(call, log_thread_.request_recovery({request.last_epoch, request.last_index}));
+        answer_operator(call, log_thread_.request_recovery({request.last_epoch, request.last_index}, {}));
+      });
+  register_operator_method(
+      endpoint, kExecuteRecoveryPlan, "replication.ExecuteRecoveryPlan",
+      [this](const RecoveryPlan& plan, auto& call) {
+        answer_operator(call, log_thread_.request_recovery({plan.last_epoch, plan.last_index}, plan));
       });
 }
 

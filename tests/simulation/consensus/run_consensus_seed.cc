@@ -147,6 +147,7 @@ class SeedRun {
     if (!primary) return false;
     const Consensus& consensus = shard_.get_process(*primary)->get_consensus();
     return shard_.get_stored_record() == *consensus.get_record() &&
+           consensus.get_record()->store_id == shard_.get_store().get_store_id() &&
            consensus.get_status().store_error.empty();
   }
 
