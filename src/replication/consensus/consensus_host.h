@@ -80,6 +80,8 @@ class ConsensusHost {
   virtual void swap_record(StoreRequestId id, const ShardRecord& expected,
                            const ShardRecord& replacement) = 0;
 
+  /// True if `peer` is known to run the code of this process, which can therefore read its snapshots.
+  virtual bool has_own_release(const Member& /*peer*/) { return true; }
   /// At most one source or sink exists at a time. A source's snapshot includes exactly the entries that
   /// take_committed_entry has returned, so those must be applied before each call of Consensus::poll.
   virtual std::unique_ptr<SnapshotSource> create_snapshot_source() = 0;

@@ -12,6 +12,8 @@ constexpr int kMaxBlockedCopies = 2;
 /// A copy outlasts a silence of this many election timeouts.
 constexpr int kMaxSilentTimeouts = 10;
 constexpr int kMaxTimeoutExponent = 6;
+/// The primary waits this many election timeouts for a backup of its own release, such as one that restarts.
+constexpr int kMaxReleaseConflictTimeouts = 100;
 
 }  // namespace
 
@@ -29,14 +31,30 @@ void CopyScheduler::handle_tick(const BackupReport& own_report) {
   if (find_backup_source(0) != nullptr) backup_source_time_ = process_.now;
   if (job_) supervise_job(own_report);
   if (!job_) choose_job(own_report);
+  if (!own_report.needs_checkpoint || find_checkpoint_source() != nullptr) {
+    release_conflict_time_.reset();
+  } else if (!release_conflict_time_ && find_backup_source(0) != nullptr) {
+    release_conflict_time_ = process_.now;
+  }
 }
 
-const PeerReplicator* CopyScheduler::find_backup_source(MemberId excluded_id) const {
+bool CopyScheduler::take_handover_request() {
+  if (job_ || !release_conflict_time_ || find_backup_source(0) == nullptr ||
+      process_.now - *release_conflict_time_ <
+          kMaxReleaseConflictTimeouts * process_.options.election_timeout)
+    return false;
+  release_conflict_time_.reset();
+  return true;
+}
+
+const PeerReplicator* CopyScheduler::find_backup_source(MemberId excluded_id,
+                                                        bool requires_own_release) const {
   const PeerReplicator* source = nullptr;
   for (const PeerReplicator& peer : peers_) {
     const BackupReport& report = peer.get_report();
     if (!peer.is_current() || peer.get_process().id == excluded_id ||
-        report.leave_state == LeaveState::kPermitted)
+        report.leave_state == LeaveState::kPermitted ||
+        (requires_own_release && !process_.host.has_own_release(peer.get_process())))
       continue;
     if (source == nullptr || report.unapplied_bytes < source->get_report().unapplied_bytes) source = &peer;
   }
@@ -104,8 +122,11 @@ void CopyScheduler::choose_job(const BackupReport& own_report) {
     const PeerReplicator* source = find_backup_source(0);
     // A backup first applies what has accumulated during its last snapshot.
     if (source == nullptr || source->get_report().unapplied_bytes > process_.get_max_lag_bytes()) continue;
-    if (own_report.needs_checkpoint && skipped_id != process_.self.id)
-      return start_job(source->get_process(), process_.self, true);
+    if (own_report.needs_checkpoint && skipped_id != process_.self.id) {
+      source = find_checkpoint_source();
+      if (source != nullptr && source->get_report().unapplied_bytes <= process_.get_max_lag_bytes())
+        return start_job(source->get_process(), process_.self, true);
+    }
     for (const PeerReplicator& peer : peers_) {
       if (peer.get_process().id != skipped_id && peer.is_current() && peer.get_report().needs_checkpoint)
         return start_job(peer.get_process(), peer.get_process(), true);

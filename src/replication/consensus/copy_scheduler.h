@@ -23,6 +23,9 @@ class CopyScheduler {
 
   /// `own_report` describes the primary, which can be the recipient of a checkpoint.
   void handle_tick(const BackupReport& own_report);
+  /// True now and then while the primary needs a checkpoint, and only backups of other releases are current.
+  /// As a backup it writes its own.
+  bool take_handover_request();
 
  private:
   struct Job {
@@ -41,7 +44,9 @@ class CopyScheduler {
   };
 
   /// Returns the current backup with the fewest unapplied entries, other than `excluded_id`, or null.
-  const PeerReplicator* find_backup_source(MemberId excluded_id) const;
+  const PeerReplicator* find_backup_source(MemberId excluded_id, bool requires_own_release = false) const;
+  /// The primary stores its checkpoint unread, so that must come from the same release.
+  const PeerReplicator* find_checkpoint_source() const { return find_backup_source(0, true); }
   bool is_job_stalled() const {
     return process_.now - job_->progress_time >= process_.options.election_timeout;
   }
@@ -59,6 +64,8 @@ class CopyScheduler {
   std::optional<Job> job_;
   /// When a backup could last have been a source.
   RunTime backup_source_time_;
+  /// Since when the primary's checkpoint has lacked a source only because of the releases.
+  std::optional<RunTime> release_conflict_time_;
   /// Consecutive copies of which no byte has arrived, although both sides respond to the primary.
   int blocked_copy_count_ = 0;
   /// Each consecutive timeout doubles the next.

@@ -55,6 +55,7 @@ void Primary::handle_tick(const BackupReport& own_report) {
   advance_quorum();
   membership_.handle_tick();
   copies_.handle_tick(own_report);
+  if (copies_.take_handover_request()) departures_.request_handover({});
   departures_.handle_tick();
   for (PeerReplicator& peer : peers_) {
     peer.handle_tick();

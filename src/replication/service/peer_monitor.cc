@@ -8,7 +8,7 @@ namespace crpc::replication::detail {
 
 static auto tie_fields(FieldOrder, ChecksumMark& value) { return std::tie(value.index, value.checksum); }
 static auto tie_fields(FieldOrder, ReleaseProfile& value) {
-  return std::tie(value.member_id, value.max_entry_version, value.methods);
+  return std::tie(value.member_id, value.max_entry_version, value.methods, value.release_id);
 }
 static auto tie_fields(FieldOrder, PeerReport& value) {
   return std::tie(value.epoch, value.cut_off_client_count, value.marks, value.profile);

@@ -5,7 +5,7 @@
 namespace crpc::replication::detail {
 
 ReleaseProfile PeerReleases::make_own_profile() const {
-  ReleaseProfile profile{own_id_, kMaxEntryVersion, {}};
+  ReleaseProfile profile{own_id_, kMaxEntryVersion, {}, release_id_};
   for (const auto& entry : methods_) profile.methods.push_back(entry.first);
   return profile;
 }
@@ -31,6 +31,11 @@ void PeerReleases::start_round() {
 const PeerReleases::Entry* PeerReleases::find_entry(const Member& member) const {
   const auto entry = entries_.find(member.address);
   return entry != entries_.end() && entry->second.profile.member_id == member.id ? &entry->second : nullptr;
+}
+
+bool PeerReleases::has_own_release(const Member& member) const {
+  const Entry* entry = find_entry(member);
+  return entry != nullptr && entry->profile.release_id == release_id_;
 }
 
 void PeerReleases::update_limits() {

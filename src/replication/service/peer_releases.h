@@ -14,6 +14,8 @@ struct ReleaseProfile {
   std::uint64_t max_entry_version = kFirstEntryVersion;
   /// The replicated ones, in ascending order.
   std::vector<MethodId> methods;
+  /// See compute_release_id.
+  std::uint64_t release_id = 0;
 };
 
 /// Keeps from the log what another member could not apply, while an upgrade or a rollback is under way. A
@@ -21,7 +23,8 @@ struct ReleaseProfile {
 class PeerReleases {
  public:
   /// `methods` outlives this object.
-  PeerReleases(MemberId own_id, const MethodRegistry& methods) : own_id_(own_id), methods_(methods) {}
+  PeerReleases(MemberId own_id, const MethodRegistry& methods, std::uint64_t release_id = 0)
+      : own_id_(own_id), release_id_(release_id), methods_(methods) {}
 
   ReleaseProfile make_own_profile() const;
 
@@ -33,6 +36,7 @@ class PeerReleases {
   void start_round();
 
   const std::vector<Member>& get_members() const { return members_; }
+  bool has_own_release(const Member& member) const;
   /// The highest version that all three members apply.
   std::uint64_t get_entry_version() const { return entry_version_; }
 
@@ -46,6 +50,7 @@ class PeerReleases {
   void update_limits();
 
   const MemberId own_id_;
+  const std::uint64_t release_id_;
   const MethodRegistry& methods_;
   std::vector<Member> members_;
   std::map<Address, Entry> entries_;

@@ -1,5 +1,11 @@
 if(TARGET crpc-ledger)
   add_test(NAME deployment COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/deployment_check.py)
-  set_tests_properties(deployment PROPERTIES PROCESSORS 2 SKIP_RETURN_CODE 77
+  foreach(release 1 2 3)
+    add_executable(counter-${release} counter_release.cc)
+    target_compile_definitions(counter-${release} PRIVATE COUNTER_RELEASE=${release})
+    target_link_libraries(counter-${release} PRIVATE crpc::replication)
+  endforeach()
+  add_test(NAME application_upgrades COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/upgrades_check.py)
+  set_tests_properties(deployment application_upgrades PROPERTIES PROCESSORS 2 SKIP_RETURN_CODE 77
                        ENVIRONMENT_MODIFICATION PATH=path_list_prepend:${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endif()

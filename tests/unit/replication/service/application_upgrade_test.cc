@@ -14,6 +14,22 @@ class ApplicationUpgradeTest : public ShardFixture {
     get_replica(index).stop();
     get_node(index).start();
   }
+  /// The procedure of docs/upgrades.md. It stops at a replica that does not become ready.
+  bool roll_out() {
+    for (std::size_t index = 0; index < kReplicaCount; ++index) {
+      restart_replica(index);
+      if (!simulation.run_until([this] { return cluster->is_healthy(); }, 5s)) return false;
+      simulation.run_for(20ms);
+    }
+    return cluster->is_healthy();
+  }
+  static void add_command(ListReplica& application) { application.replica.register_command(kAddedMethod); }
+  std::size_t count_failed_replicas() {
+    std::size_t count = 0;
+    for (std::size_t index = 0; index < kReplicaCount; ++index)
+      count += get_replica(index).get_status().role == ReplicaRole::kFailed ? 1 : 0;
+    return count;
+  }
 };
 
 TEST_F(ApplicationUpgradeTest, ACallOfAnOrdinaryMethodIsNotRepeatedWhereTheMethodIsReplicated) {
@@ -23,7 +39,7 @@ TEST_F(ApplicationUpgradeTest, ACallOfAnOrdinaryMethodIsNotRepeatedWhereTheMetho
         kAddedMethod, [&](ServerCall call) { running_calls.push_back(std::move(call)); });
   };
   start_shard();
-  configure_replica = [](ListReplica& application) { application.replica.register_command(kAddedMethod); };
+  configure_replica = add_command;
   for (const std::size_t index : {1, 2}) {
     restart_replica(index);
     wait_until_healthy();
@@ -34,6 +50,56 @@ TEST_F(ApplicationUpgradeTest, ACallOfAnOrdinaryMethodIsNotRepeatedWhereTheMetho
   EXPECT_THAT(wait_for_outcome(outcome), HasSubstr("outcome_unknown/unknown"));
   EXPECT_EQ(list_items(), "");
 }
+
+class RollbackTest : public ApplicationUpgradeTest, public ::testing::WithParamInterface<const char*> {
+ protected:
+  std::string submit_added_command(std::string_view caller) {
+    if (caller == "ShardedSession") return call_method(session, kAddedMethod, "a");
+    if (caller == "Session") return call_method(open_plain_session(wait_for_primary()), kAddedMethod, "a");
+    const auto outcome = std::make_shared<std::string>();
+    get_replica(wait_for_primary())
+        .submit_command(kAddedMethod, as_bytes("a"),
+                        [outcome](const CallResult& result) { *outcome = describe_result(result); });
+    return wait_for_outcome(outcome);
+  }
+};
+
+TEST_P(RollbackTest, AReleaseThatLacksACalledCommandStopsAtTheFirstReplica) {
+  options.replica.data_directory = "data";
+  configure_replica = add_command;
+  start_shard();
+  ASSERT_EQ(submit_added_command(GetParam()), "1");
+  configure_replica = {};
+  EXPECT_FALSE(roll_out());
+  EXPECT_EQ(count_failed_replicas(), 1);
+  EXPECT_THAT(get_replica(0).get_status().reason,
+              HasSubstr("a command of method 3 (0x3), which this replica has not"));
+  simulation.run_for(3s);
+  EXPECT_EQ(submit_added_command(GetParam()), "2");
+  configure_replica = add_command;
+  get_node(0).restart();
+  wait_until_healthy();
+}
+
+TEST_P(RollbackTest, ACommandIsRefusedUntilEveryMemberHasRegisteredIt) {
+  start_shard();
+  configure_replica = add_command;
+  for (std::size_t index = 0; index < kReplicaCount; ++index) {
+    restart_replica(index);
+    wait_until_healthy();
+    if (wait_for_primary() != 0) transfer_primary(0);
+    EXPECT_THAT(
+        submit_added_command(GetParam()),
+        HasSubstr(index == 2 ? "1" : "unavailable/not_executed: another replica of the shard has not"));
+    simulation.run_for(3s);
+    ASSERT_EQ(count_failed_replicas(), 0);
+  }
+  EXPECT_EQ(list_items(), "a");
+}
+
+INSTANTIATE_TEST_SUITE_P(Callers, RollbackTest,
+                         ::testing::Values("ShardedSession", "Session", "submit_command"),
+                         [](const auto& parameter) { return std::string(parameter.param); });
 
 }  // namespace
 }  // namespace crpc::replication::test
