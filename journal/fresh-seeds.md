@@ -19,7 +19,7 @@ All runs had assertions, and no seed ran twice. 0c496dbc has the library code of
 | 404441423 | Consensus | An entry was lost after a rollback of the store, under [the first rule for moves](restored-backups.md) | Fixed by b8d175b7 |
 | 403516036 | Plain | [A cancellation left answers on the server](bugs/cancellation-hides-watermark.md) | Fixed |
 | 403528337, 405113845 | Plain | [Two errors of the checker](bugs/cancellation-hides-watermark.md#two-false-alarms-in-the-same-runs) | Corrected, and model-reviewed |
-| 407864523, 408169377 | Routing | [Two calls failed as `redirected`](bugs/redirect-after-outage.md) | Open |
+| 407864523, 408169377 | Routing | [Two calls failed as `redirected`](bugs/redirect-after-outage.md) | Fixed later |
 
 The control and fleet simulators score scenarios, and had no such run.
 
