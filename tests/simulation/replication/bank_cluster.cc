@@ -37,7 +37,14 @@ BankCluster::BankCluster(crpc::testing::Simulation& simulation, testing::Cluster
                 [this](const ReplicaOptions& replica_options) { return start_process(replica_options); }) {}
 
 std::shared_ptr<void> BankCluster::start_process(const ReplicaOptions& options) {
-  const auto process = std::make_shared<Process>(*this, options);
+  // No fault of these clusters is a rollback that only a client notices.
+  ReplicaOptions checked_options = options;
+  checked_options.on_status_change = [this,
+                                      callback = options.on_status_change](const ReplicaStatus& status) {
+    if (!status.reported_loss.empty()) violations_.push_back(status.reported_loss);
+    if (callback) callback(status);
+  };
+  const auto process = std::make_shared<Process>(*this, checked_options);
   state_machines_[&process->replica] = &process->state_machine;
   BankStateMachine::register_methods(process->replica);
   process->replica.start();
