@@ -134,6 +134,7 @@ std::string explain_refusal(const ProcessState& process, const RecordClient& rec
   if (const std::vector<Member> short_logs = election.list_short_logs(*record);
       !is_takeover_quorum(*record, responders, short_logs)) {
     std::vector<std::string> addresses;
+    addresses.reserve(short_logs.size());
     for (const Member& process : short_logs) addresses.push_back(process.address.to_string());
     return fmt::format(
         "two data directories may be outdated: {}, and the log of {} ends before the confirmed entry {} of "

@@ -28,7 +28,12 @@ class DataDirectory final : public LogStorage {
     if (!lock_)
       throw Error(fmt::format("the data directory {} is in use by another replica", files_->get_path("")));
     ReplayedLog replayed = replay_segments(*files_);
-    if (replayed.segments.max_indexes.empty()) replayed.segments.directory_id = new_directory_id;
+    if (replayed.segments.max_indexes.empty()) {
+      // The marker is created after the first segment is durable.
+      if (InstanceMarker::has_group_file(*files_))
+        throw_damage_error(files_->get_path(format_file_name(FileKind::kSegment, 1)), "it is missing");
+      replayed.segments.directory_id = new_directory_id;
+    }
     const StoredState state = replayed.segments.state;
     directory_id_ = replayed.segments.directory_id;
     segment_writer_.emplace(*files_, std::move(replayed.segments), segment_bytes);

@@ -22,6 +22,11 @@ class InstanceMarker {
     files_.sync_directory();
   }
 
+  /// Version 0.2.0 created the other file before the log.
+  static bool has_group_file(FileSystem& files) {
+    return files.open_file(kGroupName, OpenMode::kRead) != nullptr;
+  }
+
   InstanceId get_id() const { return id_; }
 
   /// Precedes each write of the log.

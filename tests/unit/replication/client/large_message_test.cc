@@ -54,8 +54,12 @@ TEST_P(LargeMessageTest, FetchOfSeveralEntriesFitsALoweredLimit) {
 
 TEST_P(LargeMessageTest, RepeatedEntriesFitALoweredLimit) {
   start_replicas(2 * kMebibyte);
-  // The first entry is just below the size of a batch, and the second is about the largest.
-  commit_without_last_replica({(256 << 10) - 200, 2 * kMebibyte - (256 << 10) - 100});
+  // Entries of about the size of a batch, each followed by the largest command.
+  constexpr std::size_t kBatchBytes = 256 << 10;
+  std::vector<std::size_t> sizes;
+  for (std::size_t margin = 200; margin <= 360; margin += 40)
+    sizes.insert(sizes.end(), {kBatchBytes - margin, 2 * kMebibyte - kBatchBytes - sizeof(BankRequest)});
+  commit_without_last_replica(sizes);
   simulation_.run_for(25s);  // The calls with single entries time out.
   simulation_.heal_partitions();
   simulation_.run_for(3s);

@@ -355,6 +355,13 @@ TEST(DataDirectory, AnyMissingOrShortenedFileIsReported) {
   EXPECT_THAT([&] { directory.open_log(); }, throws_error("a checkpoint but no log"));
 }
 
+TEST(DataDirectory, MissingOnlySegmentIsReported) {
+  SimulatedDirectory directory;
+  directory.open_log();
+  directory.disk.get_file_system().remove_file("log-000000000001");
+  EXPECT_THAT([&] { directory.open_log(); }, throws_error("log-000000000001: it is missing"));
+}
+
 TEST(DataDirectory, FileOfAnotherDirectoryIsRefused) {
   SimulatedDirectory directory(1);
   SimulatedDirectory other_directory(2);
