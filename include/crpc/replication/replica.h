@@ -76,6 +76,7 @@ class Replica {
         method,
         [](const Request&, ServerCall& call, Proposal& proposal) { proposal.set_command(call.request()); },
         std::move(options));
+    mark_command(method.id);
   }
   template <class Request, class Response>
   void register_query(const Method<Request, Response>& method, ReplicatedMethodOptions options = {}) {
@@ -143,6 +144,9 @@ class Replica {
 
  private:
   struct State;
+
+  /// The Prepare of the registered `method` makes only commands.
+  void mark_command(MethodId method);
 
   std::unique_ptr<State> state_;
 };

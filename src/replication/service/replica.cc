@@ -181,6 +181,12 @@ Server& Replica::get_server() { return state_->host.get_server(); }
 void Replica::register_command(MethodId method, const ReplicatedMethodOptions& options) {
   register_method(
       method, [](ServerCall& call, Proposal& proposal) { proposal.set_command(call.request()); }, options);
+  mark_command(method);
+}
+
+// An interceptor can respond in place of the command.
+void Replica::mark_command(MethodId method) {
+  state_->methods.at(method)->is_always_command = !state_->options.server.interceptor;
 }
 
 void Replica::register_query(MethodId method, const ReplicatedMethodOptions& options) {
