@@ -99,4 +99,6 @@ four shards, a shard has witnesses in only three others. `WitnessTest` repeats t
 | `RolledBackStoreCreatesNoShardAfterAllReplicasAreLost` | The operator has created the record, and three empty replicas now start for the first time. Nothing else has a state. Only the operator's presence or a clock would differ, and the command line creates the record first, for replicas that start at any later time. |
 | `RolledBackStoreAllowsNoRebuildByADeposedPrimary` | There was no takeover: the primary was cut off, one backup restarted without data, and the other crashed. The surviving primary must continue in that history. Waiting for the silent backup would end that, and still fail once it has restarted too. |
 
-The tests have one shard and no client, so they have no witness. The third was found by the new phase, at seed 200050244, and is older than the change to moves. A data directory closes it, because the restarted backup then knows the epoch.
+A client that saw a lost commit is a [second witness](../docs/sharded-sessions.md#if-the-shard-was-rolled-back). It exposes the loss but cannot prevent it, because no start can wait for clients. The tests have one shard and no client.
+
+The third was found by the new phase, at seed 200050244, and is older than the change to moves. A data directory closes it, because the restarted backup then knows the epoch.
