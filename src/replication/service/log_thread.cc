@@ -7,6 +7,7 @@
 #include "crpc/replication/sharded_session.h"
 #include "endpoint/default_log.h"
 #include "endpoint/event_loop.h"
+#include "replication/service/release_id.h"
 #include "util/exception_text.h"
 
 namespace crpc::replication::detail {
@@ -68,7 +69,7 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
       pipeline_(endpoint_, *consensus_, state_, checksums_, serving_, gather_signal_, statistics_),
       expiry_(options.resolution_timeout, options.server.tuning.idle_timeout, options.election_timeout),
       probe_(*consensus_, peers_, options.election_timeout),
-      releases_(consensus_->get_status().self.id, methods),
+      releases_(consensus_->get_status().self.id, methods, compute_release_id(state_machine)),
       monitor_(assignment.address, *consensus_, checksums_, serving_, peers_, releases_,
                make_warning_callback()),
       shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,

@@ -81,6 +81,7 @@ class LogThread final : private ConsensusHost {
   void send_response(RequestToken token, const Buffer& response) override;
   void read_record(StoreRequestId id) override;
   void swap_record(StoreRequestId id, const ShardRecord& expected, const ShardRecord& replacement) override;
+  bool has_own_release(const Member& peer) override { return releases_.has_own_release(peer); }
   std::unique_ptr<SnapshotSource> create_snapshot_source() override;
   std::unique_ptr<SnapshotSink> create_snapshot_sink() override;
   ConfigurationStore::ReplyCallback make_store_callback(StoreRequestId id);

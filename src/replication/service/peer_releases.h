@@ -23,7 +23,7 @@ struct ReleaseProfile {
 class PeerReleases {
  public:
   /// `methods` outlives this object.
-  PeerReleases(MemberId own_id, const MethodRegistry& methods, std::uint64_t release_id = 0)
+  PeerReleases(MemberId own_id, const MethodRegistry& methods, std::uint64_t release_id)
       : own_id_(own_id), release_id_(release_id), methods_(methods) {}
 
   ReleaseProfile make_own_profile() const;

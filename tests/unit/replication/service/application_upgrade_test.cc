@@ -101,5 +101,58 @@ INSTANTIATE_TEST_SUITE_P(Callers, RollbackTest,
                          ::testing::Values("ShardedSession", "Session", "submit_command"),
                          [](const auto& parameter) { return std::string(parameter.param); });
 
+/// A counter that writes its snapshots in `kFormat`, and reads no later one.
+template <std::uint32_t kFormat>
+struct CounterRelease final : StateMachine {
+  explicit CounterRelease(const ReplicaOptions& options) : replica(*this, options) {
+    replica.register_command(kAppendMethod);
+    replica.start();
+  }
+  void apply_command(Operation& command) override { command.set_result(as_bytes(std::to_string(++count))); }
+  void run_query(Operation& /*query*/) const override {}
+  void write_snapshot(SnapshotWriter& writer) const override {
+    writer.write_message(kFormat);
+    writer.write_message(count);
+  }
+  void read_snapshot(SnapshotReader& reader) override {
+    if (reader.read_message<std::uint32_t>() > kFormat) throw Error("the snapshot has a later format");
+    count = reader.read_message<std::uint64_t>();
+  }
+
+  std::uint64_t count = 0;
+  Replica replica;
+};
+
+class SnapshotFormatTest : public ShardFixture, public ::testing::WithParamInterface<std::size_t> {};
+
+TEST_P(SnapshotFormatTest, APrimaryStoresNoCheckpointOfAnotherRelease) {
+  options.replica = {.server = {.service_name = "list"}, .data_directory = "data", .max_log_bytes = 64 << 10};
+  bool is_upgraded = false;
+  cluster.emplace(simulation, options, [&](const ReplicaOptions& replica_options) -> std::shared_ptr<void> {
+    if (is_upgraded) return std::make_shared<CounterRelease<2>>(replica_options);
+    return std::make_shared<CounterRelease<1>>(replica_options);
+  });
+  wait_until_healthy();
+  session = ShardedSession(simulation.add_client().get_endpoint(), cluster->get_seeds(), "list").get_shard(0);
+  is_upgraded = true;
+  for (std::size_t index = 1; index <= GetParam(); ++index) {
+    get_node(index).restart();
+    wait_until_healthy();
+  }
+  is_upgraded = false;
+  ASSERT_EQ(wait_for_primary(), 0);
+  for (int count = 1; count <= 40; ++count)
+    ASSERT_EQ(append_item(std::string(1000, 'x')), std::to_string(count));
+  simulation.run_for(7s);
+  EXPECT_GT(get_replica(0).get_statistics().checkpoints_written, 0);
+  EXPECT_EQ(wait_for_primary() == 0, GetParam() == 1);
+  get_node(0).restart();
+  wait_until_healthy();
+  EXPECT_GT(get_replica(0).get_statistics().snapshot_bytes_read, 0);
+  EXPECT_EQ(append_item("x"), "41");
+}
+
+INSTANTIATE_TEST_SUITE_P(UpgradedBackupCounts, SnapshotFormatTest, ::testing::Values(1, 2));
+
 }  // namespace
 }  // namespace crpc::replication::test
