@@ -286,8 +286,8 @@ TEST_F(ShardedTest, OutcomeIsUnknownOnceTheShardHasExpiredTheConnection) {
 TEST_F(ShardedTest, NewCallOfAnIdleClientRunsAtAnyTimeAfterATakeover) {
   start_cluster({.replica = {.server = {.tuning = {.idle_timeout = 8s}}, .resolution_timeout = 500ms}});
   const Session session = connect_shard();
-  for (const Duration idle_duration : {1000ms, 3900ms, 4100ms, 6000ms}) {
-    simulation_.run_for(50ms);  // The client acknowledges its last call, and then sends nothing.
+  for (const Duration idle_duration : {1000ms, 2900ms, 3100ms, 6000ms}) {
+    simulation_.run_for(1s);  // The client acknowledges its last call, and then sends nothing.
     Node& primary = get_primary();
     primary.crash();
     simulation_.run_for(idle_duration);
