@@ -44,11 +44,13 @@ class Machine {
   virtual Replica* find_replica() = 0;
   virtual std::uint32_t get_shard_index() const = 0;
 
-  /// Each of these three crashes the process. After a power loss, what was not synced is lost or torn.
+  /// Each of these four crashes the process. After a power loss, what was not synced is lost or torn.
   virtual void lose_power() = 0;
   virtual void erase_disk() = 0;
   /// Replaces the disk with its contents at the last back_up_disk, or at first with an empty one.
   virtual void restore_disk() = 0;
+  /// The same as a snapshot of the whole disk, which the replica cannot tell from the original.
+  virtual void roll_back_disk() = 0;
   virtual void back_up_disk() = 0;
   /// A write beyond `byte_count` fails.
   virtual void set_disk_capacity(std::uint64_t byte_count) = 0;

@@ -72,6 +72,10 @@ class SimulatedCluster::MachineState final : public Machine {
     lose_power();
     resources_.disk.restore_image(disk_backup_);
   }
+  void roll_back_disk() override {
+    lose_power();
+    resources_.disk.roll_back_to_image(disk_backup_);
+  }
   void back_up_disk() override { disk_backup_ = resources_.disk.save_image(); }
   void set_disk_capacity(std::uint64_t byte_count) override { resources_.disk.set_capacity(byte_count); }
   void set_disk_delay(Duration max_delay) override {
