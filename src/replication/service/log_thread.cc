@@ -241,6 +241,8 @@ void LogThread::publish_status(TimePoint now) {
   host_.set_busy_poll(status.role == ReplicaRole::kPrimary);
   write_log(LogLevel::kInfo, fmt::format("{} in epoch {}{}{}", to_string(status.role), status.epoch,
                                          status.reason.empty() ? "" : ": ", status.reason));
+  if (std::exchange(logged_loss_, status.reported_loss) != status.reported_loss && !logged_loss_.empty())
+    write_log(LogLevel::kError, logged_loss_);
   if (options_.on_status_change) run_callback([&] { options_.on_status_change(status); });
 }
 
@@ -331,7 +333,8 @@ void LogThread::handle_report_request(ServerCall call) const {
 }
 
 void LogThread::handle_shard_map_request(ServerCall call) {
-  has_failed() ? call.refuse(failure_) : shard_map_.handle_request(std::move(call));
+  has_failed() ? call.refuse(failure_)
+               : shard_map_.handle_request(std::move(call), snapshots_.is_state_lent ? nullptr : &state_);
 }
 
 void LogThread::send_request(const Address& peer, Lane lane, const Buffer& request) {

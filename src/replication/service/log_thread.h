@@ -155,6 +155,8 @@ class LogThread final : private ConsensusHost {
   TimePoint turn_time_ = TimePoint::max();
   bool is_started_ = false;
   std::string failure_;
+  /// The latest ReplicaStatus::reported_loss.
+  std::string logged_loss_;
   std::atomic<bool> can_be_spared_{false};
 };
 

@@ -19,7 +19,7 @@ class ShardMapService {
                   Endpoint& endpoint, std::shared_ptr<LogMailbox> mailbox);
 
   /// The handler of kGetShardMapMethod. `state` is null while a snapshot job has it.
-  void handle_request(ServerCall call, const ReplicatedState* state = nullptr);
+  void handle_request(ServerCall call, const ReplicatedState* state);
   /// Answers the requests that waited for a higher epoch. Call it on each turn.
   void poll();
   /// Answers all requests, now and later, without a wait.
