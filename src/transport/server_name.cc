@@ -38,58 +38,29 @@ void prevent_module_unloading() {
   if (dladdr(&kModuleMarker, &module) != 0) dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
 }
 
-/// One entry of a comma-separated list, with the result of its latest successful lookup.
-struct NameEntry {
-  std::string text;
-  std::vector<Address> addresses{};
-};
-
-std::vector<Address> join_addresses(const std::vector<NameEntry>& entries) {
-  std::vector<Address> addresses;
-  for (const NameEntry& entry : entries) {
-    std::ranges::copy_if(entry.addresses, std::back_inserter(addresses),
-                         [&](const Address& address) { return std::ranges::count(addresses, address) == 0; });
-  }
-  return addresses;
-}
-
-class SystemResolver final : public detail::Resolver, public std::enable_shared_from_this<SystemResolver> {
+class SystemResolver final : public detail::Resolver {
  public:
-  explicit SystemResolver(std::vector<NameEntry> entries) : entries_(std::move(entries)) {}
-
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
-  void start_lookup(const std::string& /*name*/, const Callback& callback) override {
+  void start_lookup(const std::string& name, const Callback& callback) override {
     try {
       // getaddrinfo cannot be cancelled, so no destructor waits for the thread.
-      detail::start_thread("crpc-resolver", [self = shared_from_this(), callback] {
-        callback(self->run_lookup());
-      }).detach();
+      detail::start_thread("crpc-resolver", [name, callback] { callback(run_lookup(name)); }).detach();
     } catch (const std::exception&) {
       callback({});
     }
   }
 
  private:
-  /// An entry whose lookup fails keeps its addresses. Returns none if all fail.
-  std::vector<Address> run_lookup() {
+  /// Returns no address if the lookup fails.
+  static std::vector<Address> run_lookup(const std::string& name) {
     adopt_process_affinity();
-    std::vector<Address> addresses;
-    for (NameEntry& entry : entries_) {
-      try {
-        std::vector<Address> entry_addresses = Address::resolve_all(entry.text);
-        const std::lock_guard<std::mutex> lock(detail::NameState::get_mutex());
-        entry.addresses = std::move(entry_addresses);
-        addresses = join_addresses(entries_);
-      } catch (const std::exception&) {
-        continue;
-      }
+    try {
+      return Address::resolve_all(name);
+    } catch (const std::exception&) {
+      return {};
     }
-    return addresses;
   }
-
-  /// The mutex of NameState guards their addresses, because lookups can overlap.
-  std::vector<NameEntry> entries_;
 };
 
 void check_not_empty(const std::vector<Address>& addresses) {
@@ -125,27 +96,30 @@ ServerName ServerName::resolve(std::string_view text) {
   text = detail::strip_whitespace(text);
   std::vector<std::string> texts;
   boost::algorithm::split(texts, text, [](char character) { return character == ','; });
-  std::vector<NameEntry> entries;
+  std::vector<std::shared_ptr<detail::NameState>> entries;
   std::string lookup_error;
   bool has_host_name = false;
-  for (const std::string& entry_text : texts) {
-    NameEntry& entry = entries.emplace_back(NameEntry{std::string(detail::strip_whitespace(entry_text))});
+  for (const std::string& padded_text : texts) {
+    const std::string entry_text(detail::strip_whitespace(padded_text));
+    std::vector<Address> addresses;
     try {
-      entry.addresses = Address::resolve_all(entry.text);
+      addresses = Address::resolve_all(entry_text);
     } catch (const detail::LookupError& error) {
       // open_session has no address in which it could check the port.
-      if (detail::parse_number<std::uint16_t>(entry.text.substr(entry.text.rfind(':') + 1)) == 0)
-        throw Error(fmt::format("the server address {} needs a port from 1 to 65535", entry.text));
+      if (detail::parse_number<std::uint16_t>(entry_text.substr(entry_text.rfind(':') + 1)) == 0)
+        throw Error(fmt::format("the server address {} needs a port from 1 to 65535", entry_text));
       if (lookup_error.empty()) lookup_error = error.what();
     }
-    has_host_name |= !detail::is_ip_literal(entry.text);
+    const bool is_host_name = !detail::is_ip_literal(entry_text);
+    has_host_name |= is_host_name;
+    entries.push_back(std::make_shared<detail::NameState>(
+        entry_text, std::move(addresses), is_host_name ? std::make_shared<SystemResolver>() : nullptr));
   }
-  std::vector<Address> addresses = join_addresses(entries);
-  if (!has_host_name) return entries.size() == 1 ? addresses.front() : ServerName(std::move(addresses));
+  const auto state = detail::NameState::make_list(
+      boost::algorithm::to_lower_copy(std::string(text), std::locale::classic()), std::move(entries));
+  if (!has_host_name)
+    return texts.size() == 1 ? state->get_addresses().front() : ServerName(state->get_addresses());
   prevent_module_unloading();
-  const auto state = std::make_shared<detail::NameState>(
-      boost::algorithm::to_lower_copy(std::string(text), std::locale::classic()), std::move(addresses),
-      std::make_shared<SystemResolver>(std::move(entries)));
   state->lookup_error = std::move(lookup_error);
   return ServerName(state);
 }

@@ -4,6 +4,27 @@
 
 namespace crpc::detail {
 
+std::shared_ptr<NameState> NameState::make_list(std::string text,
+                                                std::vector<std::shared_ptr<NameState>> entries) {
+  auto list = std::make_shared<NameState>(std::move(text), std::vector<Address>(), nullptr);
+  for (const auto& entry : entries) entry->list_ = list;
+  list->entries_ = std::move(entries);
+  const Lock lock(mutex);
+  list->join_entries();
+  return list;
+}
+
+void NameState::join_entries() {
+  std::vector<Address> addresses;
+  for (const auto& entry : entries_) {
+    for (const Address& address : entry->addresses_) {
+      if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+    }
+  }
+  addresses_ = std::move(addresses);
+  notify_listeners();
+}
+
 std::vector<Address> NameState::get_addresses() const {
   const Lock lock(mutex);
   return addresses_;
@@ -30,6 +51,7 @@ void NameState::add_listener(const std::shared_ptr<const Listener>& listener) {
 }
 
 void NameState::start_refresh(Duration min_interval) {
+  for (const auto& entry : entries_) entry->start_refresh(min_interval);
   if (!resolver_) return;
   Lock lock(mutex);
   if (resolver_->get_time() < lookup_time_ + min_interval || !can_start_lookup()) return;
@@ -55,6 +77,7 @@ bool NameState::can_start_lookup() {
 }
 
 void NameState::finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses) {
+  const std::shared_ptr<NameState> list = list_.lock();
   const Lock lock(mutex);
   --running_count_;
   if (!addresses.empty() && lookup_number > succeeded_number_) {
@@ -63,7 +86,7 @@ void NameState::finish_lookup(std::uint64_t lookup_number, std::vector<Address> 
   }
   ended_number_ = std::max(ended_number_, lookup_number);
   if (lookup_number == started_number_) lookup_time_ = resolver_->get_time();
-  notify_listeners();
+  list ? list->join_entries() : notify_listeners();
 }
 
 void NameState::notify_listeners() {

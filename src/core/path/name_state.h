@@ -54,6 +54,10 @@ class NameState : public std::enable_shared_from_this<NameState> {
         addresses_(std::move(addresses)),
         lookup_time_(resolver_ ? resolver_->get_time() : TimePoint{}) {}
 
+  /// Returns the state of a list with a host name. It has the addresses of `entries`, in order and without
+  /// duplicates. Each entry has its own lookups, so that a slow one delays no other.
+  static std::shared_ptr<NameState> make_list(std::string text,
+                                              std::vector<std::shared_ptr<NameState>> entries);
   static ServerName make_name(std::shared_ptr<NameState> state) { return ServerName(std::move(state)); }
   /// Returns null for a single, fixed address.
   static NameState* find_state(const ServerName& name) { return name.state_.get(); }
@@ -68,7 +72,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
   static ForkMutex& get_mutex() { return mutex; }
 
   const std::string& get_text() const { return text_; }
-  bool has_resolver() const { return resolver_ != nullptr; }
+  bool has_resolver() const { return resolver_ != nullptr || !entries_.empty(); }
   /// True for the state of a MutableServerName, whose text is unique.
   bool is_mutable() const { return is_mutable_; }
   std::vector<Address> get_addresses() const;
@@ -91,7 +95,8 @@ class NameState : public std::enable_shared_from_this<NameState> {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
-  /// These two need `mutex`.
+  /// These three need `mutex`.
+  void join_entries();
   bool can_start_lookup();
   void notify_listeners();
   void finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses);
@@ -101,6 +106,9 @@ class NameState : public std::enable_shared_from_this<NameState> {
   const std::string text_;
   const std::shared_ptr<Resolver> resolver_;
   const bool is_mutable_;
+  /// make_list sets these two: of a list, and of each of its entries.
+  std::vector<std::shared_ptr<NameState>> entries_;
+  std::weak_ptr<NameState> list_;
 
   static inline constinit ForkMutex mutex;
   std::vector<Address> addresses_;
