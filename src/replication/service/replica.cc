@@ -269,6 +269,8 @@ void Replica::submit_command(MethodId method, ByteView input, OnceCallback<const
       detail::compute_max_input_bytes(state_->options.server.limits.max_message_bytes);
   if (input.size() > max_bytes)
     throw Error(fmt::format("the command has {} bytes, but the limit is {}", input.size(), max_bytes));
+  if (state_->phase == State::Phase::kSetup)
+    return function(make_refusal(Status::kUnavailable, "the replica has not been started"));
   detail::LogThread& log_thread = *state_->log_thread;
   const bool is_posted =
       state_->mailbox->post_task([&log_thread, &methods = state_->methods, method, function,

@@ -230,6 +230,14 @@ TEST_F(ThreadedReplicaTest, AWildcardAddressFindsItsShard) {
   EXPECT_EQ(application.replica.get_status().address, addresses_[1]);
 }
 
+TEST_F(ThreadedReplicaTest, CommandOfAReplicaThatNeverStartsIsRefused) {
+  std::vector<Execution> executions;
+  ListReplica(make_options(0)).replica.submit_command(kAppendMethod, {}, [&](const CallResult& result) {
+    executions.push_back(result.execution);
+  });
+  EXPECT_THAT(executions, ::testing::ElementsAre(Execution::kNotExecuted));
+}
+
 TEST_F(ThreadedReplicaTest, MembersWorkBeforeStartAndAfterStop) {
   ListReplica application(make_options(0));
   Replica& replica = application.replica;
