@@ -1,3 +1,4 @@
+#include "crpc/replication/sharded_session.h"
 #include "process/operations/shard_fixture.h"
 #include "replication/store/record_format.h"
 #include "unit/replication/storage/store_contract.h"
@@ -135,6 +136,34 @@ TEST_F(RestoredBackupTest, ReplicaOfAnotherShardStopsAShardThatStartsFromARolled
   });
   recover_shard();
   run_load();
+}
+
+TEST_F(RestoredBackupTest, ClientReportsAShardThatStartsFromARolledBackRecord) {
+  ASSERT_EQ(run_tool("cluster create", format_shard(0)).exit_code, 0);
+  const std::string path = directory.get_path("store/bank/shard-00000");
+  std::filesystem::create_hard_link(path, directory.get_path("snapshot"));
+  start_replicas();
+  wait_until_healthy();
+  run_load();
+  Client client({.credentials = Credentials::load_file(key_path)});
+  const Session session = replication::ShardedSession(client, addresses[0], "bank").get_shard(0);
+  const auto call_shard = [&](Duration timeout) {
+    return session.call_blocking(kPingMethod, ByteView(), {.timeout = timeout});
+  };
+  ASSERT_EQ(call_shard(std::chrono::seconds(30)).status, Status::kOk);
+  replicas.clear();
+  std::filesystem::rename(directory.get_path("snapshot"), path);
+  start_replicas();
+  wait_for_status([&](const nlohmann::json& shard) {
+    const CallResult result = call_shard(std::chrono::milliseconds(500));
+    EXPECT_FALSE(result.is_ok());
+    return result.get_error_message().starts_with("the shard was rolled back") && shard["is_healthy"] &&
+           shard.dump().find("reported_loss") != std::string::npos;
+  });
+  EXPECT_EQ(recover_shard().value("accept_loss_after", ""), "reported");
+  EXPECT_EQ(call_shard(std::chrono::seconds(30)).status, Status::kOk);
+  wait_for_status(
+      [](const nlohmann::json& shard) { return shard.dump().find("reported_loss") == std::string::npos; });
 }
 
 TEST(EtcdStore, WritesOfOtherProgramsHideNoRestore) {
