@@ -7,7 +7,7 @@
 **Cause.** Sessions shared a peer if the text of their seeds was equal, and the peer kept the first session's locator.
 
 **Fix.** Sessions share peers only if they share a [`ClusterView`](session-switches-to-other-cluster.md). A session that fetches the map joins a view with the same ids. One with a stated `shard_count` has no id yet, so
-the id in the peer's name would not have covered it. It joins a view if their seeds have an address in common, and that view has met no other cluster.
+the id in the peer's name would not have covered it. It joins a view if their seeds have an address in common, and no other cluster has answered at the address of one of its replicas.
 
 **Cost.** A lookup under a process-wide mutex for each opened session.
 

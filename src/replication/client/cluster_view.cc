@@ -95,7 +95,7 @@ std::uint64_t ClusterView::get_expected_cluster_id(std::uint32_t shard_index) co
              : 0;
 }
 
-bool ClusterView::accept_map(const ShardMap& map) {
+bool ClusterView::accept_map(const ShardMap& map, const Address& sender) {
   const auto lock = lock_views();
   const bool is_trusted_replica = is_trusted(map.cluster_id);
   const auto is_own_shard = [&](const ShardLocation& shard) {
@@ -107,7 +107,9 @@ bool ClusterView::accept_map(const ShardMap& map) {
   const bool is_accepted =
       map.shards.empty() ? is_trusted_replica : std::ranges::all_of(map.shards, is_own_shard);
   if (is_accepted) record_map(map);
-  has_met_other_cluster_ |= !is_accepted;
+  has_met_other_cluster_ |= !is_accepted && std::ranges::any_of(locations_, [&](const auto& entry) {
+    return std::ranges::count(entry.second.replicas, sender) > 0;
+  });
   return is_accepted;
 }
 

@@ -38,8 +38,8 @@ class ClusterView {
   /// Returns the cluster id that the primary of a shard must have, or 0 if that is not known.
   std::uint64_t get_expected_cluster_id(std::uint32_t shard_index) const;
 
-  /// Records the locations of `map`, or returns false if it is of another cluster.
-  bool accept_map(const ShardMap& map);
+  /// Records the locations of `map`, which `sender` has stated, or returns false if it is of another cluster.
+  bool accept_map(const ShardMap& map, const Address& sender);
   /// A primary of `cluster_id` has opened a connection. Returns false if that is another cluster.
   bool pin_shard(std::uint32_t shard_index, std::uint64_t cluster_id);
 
@@ -58,7 +58,8 @@ class ClusterView {
   /// These two are by shard index.
   std::map<std::uint32_t, std::uint64_t> pinned_ids_;
   std::map<std::uint32_t, ShardLocation> locations_;
-  /// The cluster may have been replaced at the same addresses, which a new session must be able to follow.
+  /// Another cluster has the address of a known replica. It may have replaced this one, which a new session
+  /// must be able to follow.
   bool has_met_other_cluster_ = false;
 };
 

@@ -17,7 +17,8 @@ std::shared_ptr<crpc::detail::SuccessTracker> RollbackWitness::add_connection(
     const ConnectionIds& checked_ids) {
   auto commands = std::make_shared<crpc::detail::SuccessTracker>(
       response.command_methods.value_or(std::vector<MethodId>()));
-  claims_[connection_id] = {proof, response.epoch, commands};
+  // Release 0.2.0 states no cluster id, so such a claim could reach another cluster.
+  if (response.cluster_id) claims_[connection_id] = {proof, response.epoch, commands};
   // Without room for any claim, a request has checked none.
   std::erase_if(claims_, [&](const auto& entry) {
     return entry.second.is_finished && (checked_ids.empty() || entry.first <= checked_ids.back());

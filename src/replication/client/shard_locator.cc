@@ -172,7 +172,7 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
                                 fmt::format("service {} has {} shards, but the session was opened for {}",
                                             directory_->service, map->shard_count, directory_->shard_count));
   }
-  if (!get_cluster().accept_map(*map)) {
+  if (!get_cluster().accept_map(*map, address)) {
     if (!listener_.is_primary_silent()) return;
     return listener_.on_refusal(
         Status::kWrongService,

@@ -117,6 +117,19 @@ TEST_P(ClusterIdentitySessionTest, ShardThatIsCreatedAnewBesideARecoveredOneServ
     expect_success(submit_command(new_session.get_shard(shard_index), {.timeout = 5s}));
 }
 
+TEST_F(ClusterIdentityTest, LaterSessionsWithAStatedCountIgnoreASeedOfAnotherCluster) {
+  start_cluster();
+  start_other_cluster(1);
+  Node& other_node = other_cluster_->get_machines().get_machine(0, 0).get_node();
+  const ServerName seeds(std::vector{other_node.get_address(), get_node(0, 1).get_address()});
+  simulation_.set_link(other_node, client_, {.latency = 1ms});
+  const ShardedSession first_session = open_with_seeds(seeds, 1);
+  expect_success(submit_command(first_session.get_shard(0)));
+  simulation_.run_for(100ms);
+  get_node(0, 1).crash();
+  expect_success(submit_command(open_with_seeds(seeds, 1).get_shard(0)));
+}
+
 TEST_F(ClusterIdentityTest, SessionsAndSeedsFollowTheRecoveryFromALostStore) {
   start_cluster({.replica = {.data_directory = "data"}, .shard_count = 2});
   const ShardedSession earlier_session = open_session();
