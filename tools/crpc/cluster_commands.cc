@@ -53,6 +53,10 @@ class ShardOperation {
     const std::vector<replication::ShardRecord> records = load_records(arguments, cluster);
     const auto record =
         std::ranges::find(records, cluster.shard_index, &replication::ShardRecord::shard_index);
+    if (record == records.end() && cluster.shard_index < records.front().shard_count) {
+      throw replication::StoreError(
+          fmt::format("the record of shard {} is missing or damaged", cluster.shard_index));
+    }
     if (record == records.end()) {
       throw crpc::Error(fmt::format("the store has no shard {}; the service has a shard count of {}",
                                     cluster.shard_index, records.front().shard_count));
@@ -178,7 +182,8 @@ ExitCode run_cluster_status(const Arguments& arguments, const ClusterArguments& 
   if (records.size() != records.front().shard_count) {
     return report_failure(
         arguments,
-        fmt::format("the store has only {} of {} records", records.size(), records.front().shard_count),
+        fmt::format("the store has only {} of {} records; the others are missing or damaged", records.size(),
+                    records.front().shard_count),
         kCallFailed, description);
   }
   if (arguments.prints_json) print_json(description);

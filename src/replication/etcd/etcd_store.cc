@@ -124,12 +124,19 @@ StoreIdentity parse_identity(const json& document) {
 
 StoreReply parse_store_reply(const StoreRequest& request, const json& document) {
   StoreReply reply{.store_id = parse_identity(document).id};
+  std::exception_ptr format_error;
   for (const json& pair : get_key_values(document, 1)) {
-    reply.records.push_back(decode_record(decode_base64(pair.value("value", "")),
-                                          "etcd:" + decode_base64(pair.value("key", ""))));
+    try {
+      reply.records.push_back(decode_record(decode_base64(pair.value("value", "")),
+                                            "etcd:" + decode_base64(pair.value("key", ""))));
+    } catch (const RecordFormatError&) {
+      format_error = std::current_exception();
+      continue;
+    }
     // Each swap adds 1 to both. Their difference changes when another program puts an earlier value back.
     if (request.shard_index) reply.store_id += parse_integer(pair, "version") - reply.records.back().revision;
   }
+  if (format_error && reply.records.empty()) std::rethrow_exception(format_error);
   return reply;
 }
 

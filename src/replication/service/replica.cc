@@ -59,6 +59,12 @@ detail::ShardAssignment find_assignment(const ReplicaOptions& options, detail::R
     for (const Address& address : detail::agreement::list_addresses(record)) check_address(record, address);
   }
   if (assignment) return *assignment;
+  if (records.size() < records.front().shard_count) {
+    throw Error(
+        fmt::format("listen is {}, but only {} of the {} records of the service '{}' exist and are intact, "
+                    "and none has a replica there",
+                    options.server.listen, records.size(), records.front().shard_count, service));
+  }
   throw Error(fmt::format("listen is {}, but none of the {} shards of the service '{}' has a replica there",
                           options.server.listen, records.size(), service));
 }

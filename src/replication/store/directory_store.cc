@@ -51,13 +51,19 @@ class DirectoryStore final : public RequestStore {
     if (request.replacement) write_record(*files, request);
 
     StoreReply reply;
+    std::exception_ptr format_error;
     for (const std::string& name :
          request.shard_index ? std::vector{format_record_name(*request.shard_index)} : files->list_files()) {
       if (!name.starts_with("shard-") || name.find('.') != std::string::npos) continue;
-      const RecordFile file = load_record(*files, name);
-      if (file.record) reply.records.push_back(*file.record);
-      if (request.shard_index) reply.store_id = file.instance_id;
+      try {
+        const RecordFile file = load_record(*files, name);
+        if (file.record) reply.records.push_back(*file.record);
+        if (request.shard_index) reply.store_id = file.instance_id;
+      } catch (const RecordFormatError&) {
+        format_error = std::current_exception();
+      }
     }
+    if (format_error && reply.records.empty()) std::rethrow_exception(format_error);
     // Whoever renamed a record may have crashed before its sync, and a power loss must not undo a reply.
     std::vector<ShardRecord>& synced_records = synced_records_[{request.service, request.shard_index}];
     if (reply.records != synced_records) {

@@ -103,16 +103,17 @@ ShardRecord decode_record(std::string_view bytes, std::string_view source) {
   constexpr std::size_t kChecksumBytes = sizeof(crpc::detail::Checksum);
   const auto* prefix = crpc::detail::read_layout<StoredRecordPrefix>(as_bytes(bytes));
   if (prefix == nullptr || prefix->magic != kRecordMagic) {
-    throw Error(fmt::format("{} is not a shard record ({} bytes)", source, bytes.size()));
+    throw RecordFormatError(fmt::format("{} is not a shard record ({} bytes)", source, bytes.size()));
   }
   const ByteView body = as_bytes(bytes).first(bytes.size() - kChecksumBytes);
   if (!std::ranges::equal(crpc::detail::compute_crc32c({body}), as_bytes(bytes).last(kChecksumBytes))) {
-    throw Error(fmt::format("the shard record {} is damaged: its checksum does not match", source));
+    throw RecordFormatError(
+        fmt::format("the shard record {} is damaged: its checksum does not match", source));
   }
   const bool is_moving = prefix->version == kMovingRecordVersion;
   if ((!is_moving && prefix->version != kRecordVersion) ||
       body.size() != sizeof(StoredRecord) + (is_moving ? sizeof(StoredMembers) : 0)) {
-    throw Error(fmt::format(
+    throw RecordFormatError(fmt::format(
         "the shard record {} has format version {} and {} bytes; expected version {} or {}", source,
         std::uint32_t{prefix->version}, bytes.size(), kRecordVersion, kMovingRecordVersion));
   }

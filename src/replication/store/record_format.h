@@ -9,9 +9,15 @@
 
 namespace crpc::replication::detail {
 
+/// A listing omits such a record, so that it affects no other shard, and fails only if it has no other.
+class RecordFormatError : public Error {
+ public:
+  using Error::Error;
+};
+
 /// Equal records have equal encodings, so a store can compare the bytes.
 std::string encode_record(const ShardRecord& record);
-/// Throws Error, which names `source`, if `bytes` is damaged or of a later format.
+/// Throws RecordFormatError, which names `source`, if `bytes` is damaged or of a later format.
 ShardRecord decode_record(std::string_view bytes, std::string_view source);
 
 /// Returns `service` as one component of a path or key: other characters than letters, digits, '-' and '_'

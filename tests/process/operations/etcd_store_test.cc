@@ -137,6 +137,15 @@ TEST(EtcdStore, MemberThatStartsAClusterOfItsOwnIsIgnored) {
   EXPECT_EQ(read_shard(*store, "bank").store_id, expected.store_id);
 }
 
+TEST(EtcdStore, ListingOmitsADamagedRecord) {
+  const EtcdCluster etcd;
+  const auto store = open_long_timeout_store(etcd);
+  const std::vector<ShardRecord> records = create_cluster(*store, "bank", make_shard_addresses(2));
+  etcd.run_etcdctl("put /crpc/bank/shard-00000 damaged");
+  EXPECT_THAT(list_shards(*store, "bank"), ::testing::ElementsAre(records[1]));
+  EXPECT_THAT(read_shard(*store, "bank").error, HasSubstr("shard-00000"));
+}
+
 TEST(EtcdStore, ReadReportsThatAFullStoreRejectsWrites) {
   const EtcdCluster etcd;
   const auto store = open_long_timeout_store(etcd);

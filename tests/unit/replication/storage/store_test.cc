@@ -82,6 +82,17 @@ TEST_F(DirectoryStoreTest, DamagedRecordIsAnErrorAndIsNotOverwritten) {
   EXPECT_THAT(read_shard(*store, "bank").error, HasSubstr("format version 2"));
 }
 
+TEST_F(DirectoryStoreTest, ListingOmitsADamagedRecordUnlessItHasNoOther) {
+  const std::vector<ShardRecord> records = create_cluster(*store, "bank", make_shard_addresses(2));
+  write_whole_file(record_path, "damaged");
+  EXPECT_THAT(list_shards(*store, "bank"), ::testing::ElementsAre(records[1]));
+  EXPECT_THAT(read_shard(*store, "bank").error, HasSubstr(record_path));
+  EXPECT_THAT([&] { create_cluster(*store, "bank", make_shard_addresses(2)); },
+              throws_error("already exists"));
+  write_whole_file(directory.get_path("store/bank/shard-00001"), "damaged");
+  EXPECT_THAT([&] { list_shards(*store, "bank"); }, throws_error("is not a shard record"));
+}
+
 TEST_F(DirectoryStoreTest, OpensFormatVersion1) {
   const std::array addresses = {Address::resolve("10.0.0.1:7400"), Address::resolve("[fd00::2]:7401"),
                                 Address::resolve("10.0.0.3:7402")};
