@@ -13,6 +13,7 @@ The messages are the same, and a backup already accepted entries in any order.
 | Rule | Reason |
 |---|---|
 | Commands must exceed 128 B per call, by 1 MiB in all | With compact commands the endpoint threads are the bottleneck. The resolutions of a takeover are large too, and must not wait for new connections |
+| The thread that sends entries was half busy | [Several threads overflow a saturated link](bugs/offloaded-entries-overflow-a-link.md). The results below precede this rule |
 | Another entry is in flight, and this one has 8 KiB | A lone command keeps its short path to the log port |
 | Each backup has half of the threads | A handler that blocks one thread then delays one backup, and no commit |
 | A thread that has not started a task for 2 ms is skipped | Otherwise each repetition would meet the blocked thread again. If both backups lose an entry this way, or the only one, commits pause for one election timeout |

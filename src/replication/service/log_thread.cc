@@ -23,6 +23,12 @@ std::span<const int> list_server_cpus(const ServerOptions& options, const Server
   return std::span(options.cpus).first(std::min(options.cpus.size(), server.get_thread_count()));
 }
 
+std::shared_ptr<const Statistics> share_sender_statistics(ReplicaHost& host) {
+  const SenderThread* const sender = host.find_sender_thread();
+  Endpoint& endpoint = sender != nullptr ? sender->endpoint : host.get_log_endpoint();
+  return crpc::detail::EventLoop::get_loop(endpoint).share_statistics();
+}
+
 }  // namespace
 
 LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
@@ -54,6 +60,7 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
       server_sender_({host.get_server(), shard_service_name_, first_message_id_, mailbox_,
                       [this](const Buffer& response) { handle_consensus_response(response, nullptr); },
                       make_warning_callback()}),
+      offload_policy_(share_sender_statistics(host)),
       storage_(options.data_directory.empty()
                    ? nullptr
                    : host.open_storage(options.data_directory, make_wake_callback())),
@@ -340,6 +347,7 @@ void LogThread::handle_shard_map_request(ServerCall call) {
 void LogThread::send_request(const Address& peer, Lane lane, const Buffer& request) {
   if (lane == Lane::kSnapshot) return server_sender_.send_snapshot_chunk(peer, request);
   if (lane == Lane::kEntries && request.size() >= kMinOffloadedBytes && pipeline_.has_large_command_load() &&
+      offload_policy_.should_offload(endpoint_.get_time()) &&
       server_sender_.try_send_entries(peer, get_backup_index(peer), request, endpoint_.get_time()))
     return;
   if (!can_fragment(request)) return send_to_port(peer, {}, nullptr, lane, request);

@@ -7,6 +7,7 @@
 #include "replication/service/busy_primary_probe.h"
 #include "replication/service/command_pipeline.h"
 #include "replication/service/connection_expiry.h"
+#include "replication/service/offload_policy.h"
 #include "replication/service/peer_monitor.h"
 #include "replication/service/replica_host.h"
 #include "replication/service/server_thread_sender.h"
@@ -130,8 +131,9 @@ class LogThread final : private ConsensusHost {
   /// The latest result of its is_delivering_request for each peer.
   std::map<Address, std::atomic<bool>> sender_deliveries_;
   bool was_primary_ = false;
-  /// Carries Lane::kSnapshot, and Lane::kEntries under a load of large commands.
+  /// Carries Lane::kSnapshot, and Lane::kEntries if `offload_policy_` selects it.
   ServerThreadSender server_sender_;
+  OffloadPolicy offload_policy_;
   std::map<Address, PeerRoute> routes_;
   /// The requests whose response waits for the disk, and the one that consensus is handling.
   std::unordered_map<RequestToken, ServerCall> peer_calls_;

@@ -81,7 +81,7 @@ REPLICA_MUTATIONS = [
                         "call_count * kLargeCommandBytes", "std::size_t{0}"),
     expect_test_failure("log-obeys-slot-limit", "TheSlotLimitForClientsDoesNotSlowTheLogOnTheMainPorts",
                         "crpc::detail::kMaxSlotCount", "core->peer->max_slots"),
-    expect_test_failure("admission-ignores-sending", "CallsThatTheLogCannotSendInTimeAreRefused/Link",
+    expect_test_failure("admission-ignores-sending", "CallsThatTheLogCannotSendInTimeAreRefused/Link1",
                         "record_bytes_ <= kMaxUncountedBytes", "true"),
     expect_test_failure("log-port-without-token", "ALogPortRequiresAReplicasKeyAndItsToken",
                         "log_thread_.get_log_port().token",

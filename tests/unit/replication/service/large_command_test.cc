@@ -9,6 +9,8 @@ class LargeCommandTest : public ShardFixture {
 
   LargeCommandTest() {
     options.replica.server.thread_count = kServerThreadCount + 1;
+    // The load then takes two thirds of one thread.
+    options.hardware = {.cpu_per_sent_datagram = 2us};
     simulation.set_default_link({.latency = 100us});
   }
 
@@ -65,6 +67,24 @@ TEST_F(LargeCommandTest, EntriesOfSmallCommandsStayOnTheLogThread) {
   run_load(50, 20ms);
   expect_all_commands({0, 1, 2});
   for (std::size_t index = 0; index < kServerThreadCount; ++index) EXPECT_EQ(count_sent_calls(index), 0);
+}
+
+TEST_F(LargeCommandTest, EntriesStayOnALogThreadThatHasTimeForThem) {
+  options.hardware = {.cpu_per_sent_datagram = 500ns};
+  start_shard();
+  run_load(1000, 30ms);
+  expect_all_commands({0, 1, 2});
+  for (std::size_t index = 0; index < kServerThreadCount; ++index) EXPECT_EQ(count_sent_calls(index), 0);
+}
+
+TEST_F(LargeCommandTest, TheLogThreadSendsAgainAfterTheLoad) {
+  start_shard();
+  run_load(1000, 20ms);
+  simulation.run_for(200ms);
+  const std::uint64_t sent_count = count_sent_calls(0);
+  EXPECT_GT(sent_count, 0);
+  run_load(1000, 4ms);
+  EXPECT_EQ(count_sent_calls(0), sent_count);
 }
 
 TEST_F(LargeCommandTest, OneBlockedServerThreadDelaysNoCommit) {

@@ -75,9 +75,11 @@ struct SendOverloadCase {
   Duration timeout;
   /// Of commands with 1,000 bytes, which the primary sends twice.
   double min_goodput_per_second;
+  /// It also delays the start of the load.
+  std::uint32_t seed = 1;
 };
 
-void PrintTo(const SendOverloadCase& value, std::ostream* output) { *output << value.name; }
+void PrintTo(const SendOverloadCase& value, std::ostream* output) { *output << value.name << value.seed; }
 
 class SendOverloadTest : public ShardFixture, public ::testing::WithParamInterface<SendOverloadCase> {};
 
@@ -86,10 +88,12 @@ TEST_P(SendOverloadTest, CallsThatTheLogCannotSendInTimeAreRefused) {
   constexpr Duration kBurstInterval = 640us;
   constexpr int kBurstSize = 16;
   options.hardware = GetParam().hardware;
+  options.seed = GetParam().seed;
   configure_replica = [](ListReplica& application) {
     application.machine.command_hook = [](Operation&) { return true; };
   };
   start_shard();
+  simulation.run_for((GetParam().seed - 1) * 137us);
   std::vector<Session> sessions(10);
   for (Session& each : sessions) {
     each = ShardedSession(simulation.add_client().get_endpoint(), cluster->get_seeds(), "list",
@@ -113,14 +117,16 @@ TEST_P(SendOverloadTest, CallsThatTheLogCannotSendInTimeAreRefused) {
 }
 
 // The link allows about 11,000 commands per second, and the log thread about 15,000.
-INSTANTIATE_TEST_SUITE_P(
-    Bottlenecks, SendOverloadTest,
-    ::testing::Values(SendOverloadCase{"Link",
-                                       {.egress_bits_per_second = 2e8, .egress_queue_bytes = 256 << 10},
-                                       100ms,
-                                       8'000},
-                      SendOverloadCase{"LogThread", {.cpu_per_sent_datagram = 40us}, 100ms, 13'000}),
-    ::testing::PrintToStringParamName());
+std::vector<SendOverloadCase> list_send_overload_cases() {
+  std::vector<SendOverloadCase> cases{{"LogThread", {.cpu_per_sent_datagram = 40us}, 100ms, 13'000}};
+  for (std::uint32_t seed = 1; seed <= 6; ++seed)
+    cases.push_back(
+        {"Link", {.egress_bits_per_second = 2e8, .egress_queue_bytes = 256 << 10}, 100ms, 8'000, seed});
+  return cases;
+}
+
+INSTANTIATE_TEST_SUITE_P(Bottlenecks, SendOverloadTest, ::testing::ValuesIn(list_send_overload_cases()),
+                         ::testing::PrintToStringParamName());
 
 class LongOperationTest : public ShardFixture {
  protected:
