@@ -288,6 +288,10 @@ int main(int argc, char** argv) {
     if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return exit_code;
     crpc_tool::print_error(fmt::format("cannot write to standard output: {}", std::strerror(errno)));
     return exit_code == crpc_tool::kSuccess ? crpc_tool::kCallFailed : exit_code;
+  } catch (const crpc::replication::StoreWriteError& error) {
+    if (arguments.prints_json) crpc_tool::print_json({{"status", "store_error"}, {"error", error.what()}});
+    crpc_tool::print_error(crpc_tool::escape_line(error.what()) + "; the record may still change");
+    return crpc_tool::kOutcomeUnknown;
   } catch (const crpc::Error& error) {
     const bool is_store_error = dynamic_cast<const crpc::replication::StoreError*>(&error) != nullptr;
     if (arguments.prints_json)

@@ -108,47 +108,42 @@ void describe_possible_loss(const ShardReport& report, const crpc::replication::
   }
 }
 
-/// Whether the copies that answer show that no epoch after that of `best_copy` has committed an entry.
-bool excludes_later_commits(const ShardReport& report, const crpc::replication::ReplicaStatus& best_copy) {
-  const crpc::replication::ShardRecord* lost = report.find_lost_record();
-  const crpc::replication::ShardRecord& record = lost != nullptr ? *lost : report.record;
-  if (record.commit_epoch > best_copy.last_epoch) return false;
-  if (report.get_epoch() == best_copy.last_epoch && best_copy.store_error.empty()) return true;
-  // A commit is on two of the three copies.
-  const std::vector<crpc::Address> addresses = list_record_addresses(record);
-  return std::ranges::count_if(report.replicas, [&](const ReplicaReport& replica) {
-           return replica.status && replica.status->has_state && replica.status->last_index > 0 &&
-                  std::ranges::count(addresses, replica.address) > 0;
-         }) >= 2;
+/// Whether the store proves that no primary has followed that of the last entry of `best_copy`.
+bool is_last_epoch(const ShardReport& report, const crpc::replication::ReplicaStatus& best_copy) {
+  return report.get_epoch() == best_copy.last_epoch && report.record.epoch == best_copy.last_epoch &&
+         best_copy.store_error.empty();
 }
 
-/// The entries after the known commit index may have been confirmed, or a later primary may have reported
-/// their calls as not executed. The operator accepts a loss, but not the execution of such a call.
+/// Returns the last index that `best_copy` knows to be committed, or that a second copy has.
+std::uint64_t find_last_safe_index(const ShardReport& report,
+                                   const crpc::replication::ReplicaStatus& best_copy) {
+  std::uint64_t index = best_copy.known_commit_index.value_or(best_copy.commit_index);
+  for (const ReplicaReport& replica : report.replicas)
+    if (replica.status && &*replica.status != &best_copy) index = std::max(index, replica.status->last_index);
+  return index;
+}
+
+/// The entries after the last safe index may have been confirmed, or a later primary may have reported their
+/// calls as not executed. The operator accepts a loss, but not the execution of such a call.
 void choose_log_end(const ShardReport& report, const crpc::replication::ReplicaStatus& best_copy,
                     std::string_view choice, RecoveryProposal& proposal) {
   const std::string whole_log = fmt::format("{}:{}", best_copy.last_epoch, best_copy.last_index);
   proposal.confirmation = whole_log;
-  const std::uint64_t commit_index = best_copy.known_commit_index.value_or(best_copy.commit_index);
-  if (commit_index >= best_copy.last_index || excludes_later_commits(report, best_copy)) return;
+  const std::uint64_t safe_index = find_last_safe_index(report, best_copy);
+  if (safe_index >= best_copy.last_index || is_last_epoch(report, best_copy)) return;
   proposal.description += fmt::format(
       " Its entries after {} are not known to be committed, so a later primary may have reported their calls "
-      "as "
-      "not executed.",
-      commit_index);
+      "as not executed.",
+      safe_index);
   if (!best_copy.known_commit_index) {
     proposal.description += " They are executed, because the replica does not know which were confirmed.";
-    return;
-  }
-  const std::string committed_log = fmt::format("{}:{}", best_copy.last_epoch, commit_index);
-  const bool has_later_epoch = report.get_epoch() > best_copy.last_epoch;
-  if (choice == committed_log || (has_later_epoch && choice != whole_log)) {
-    proposal.confirmation = committed_log;
-    proposal.plan.max_index = commit_index;
+  } else if (choice == whole_log) {
+    proposal.description += " They are executed.";
+  } else {
+    proposal.confirmation = fmt::format("{}:{}", best_copy.last_epoch, safe_index);
+    proposal.plan.max_index = safe_index;
     proposal.description +=
         fmt::format(" They are discarded; to execute them, accept {} instead.", whole_log);
-  } else {
-    proposal.description +=
-        fmt::format(" They are executed; to discard them, accept {} instead.", committed_log);
   }
 }
 

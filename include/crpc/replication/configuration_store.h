@@ -110,10 +110,16 @@ class ConfigurationStore {
 /// Error if `location` is malformed.
 std::shared_ptr<ConfigurationStore> open_store(std::string_view location);
 
-/// The blocking functions below throw this if the store fails. A write may then have taken effect.
+/// The blocking functions below throw this if the store fails.
 class StoreError : public Error {
  public:
   using Error::Error;
+};
+
+/// The failed request was a write, which may have taken effect or may still do so.
+class StoreWriteError : public StoreError {
+ public:
+  using StoreError::StoreError;
 };
 
 /// Returns the records of `service`. Blocks.

@@ -11,14 +11,14 @@
 namespace crpc::replication {
 namespace {
 
-/// Passes a callback to `send_request`, and returns its reply. Throws StoreError.
-template <class SendRequest>
+/// Passes a callback to `send_request`, and returns its reply. Throws Failure.
+template <class Failure = StoreError, class SendRequest>
 StoreReply wait_for_reply(SendRequest send_request) {
   const auto promise = std::make_shared<std::promise<StoreReply>>();
   std::future<StoreReply> future = promise->get_future();
   send_request([promise](StoreReply reply) { promise->set_value(std::move(reply)); });
   StoreReply reply = future.get();
-  if (!reply.error.empty()) throw StoreError(reply.error);
+  if (!reply.error.empty()) throw Failure(reply.error);
   return reply;
 }
 
@@ -68,10 +68,11 @@ std::vector<ShardRecord> create_cluster(ConfigurationStore& store, std::string_v
     ShardRecord& record = records[index];
     record.store_id = listing.store_id;
     if (!existing_records.empty()) record.cluster_id = existing_records.front().cluster_id;
-    const std::vector<ShardRecord> stored =
-        index < existing_records.size()
-            ? std::vector{existing_records[index]}
-            : wait_for_reply([&](auto callback) { store.create_record(service, record, callback); }).records;
+    const std::vector<ShardRecord> stored = index < existing_records.size()
+                                                ? std::vector{existing_records[index]}
+                                                : wait_for_reply<StoreWriteError>([&](auto callback) {
+                                                    store.create_record(service, record, callback);
+                                                  }).records;
     if (stored.empty())
       throw StoreError(fmt::format("the record of shard {} was removed at its creation", index));
     if (stored.front().shard_index != index || !has_same_layout(stored.front(), record)) {
@@ -96,8 +97,14 @@ ShardRecord replace_replica(ConfigurationStore& store, std::string_view service,
     if (record != records.end() && !has_address(*record, old_address) && has_address(*record, new_address))
       return *record;
     if (record == records.end() || !has_address(*record, old_address)) {
-      throw Error(
-          fmt::format("the service '{}' has no replica address {}", service, old_address.to_string()));
+      // No record tells a finished replacement from a mistyped `old_address`.
+      const bool has_new_address = std::ranges::any_of(
+          records, [&](const ShardRecord& other) { return has_address(other, new_address); });
+      throw Error(fmt::format(
+          "the service '{}' has no replica address {}{}", service, old_address.to_string(),
+          has_new_address ? fmt::format("; it has {}, so an earlier replacement may have finished",
+                                        new_address.to_string())
+                          : ""));
     }
     // A member of this shard may be at `new_address`: that undoes an unfinished replacement.
     for (const ShardRecord& other : records) {
@@ -108,7 +115,7 @@ ShardRecord replace_replica(ConfigurationStore& store, std::string_view service,
     }
     ShardRecord replacement = *record;
     std::ranges::replace(replacement.addresses, old_address, new_address);
-    const std::vector<ShardRecord> stored = wait_for_reply([&](auto callback) {
+    const std::vector<ShardRecord> stored = wait_for_reply<StoreWriteError>([&](auto callback) {
                                               store.compare_and_swap(service, *record, replacement, callback);
                                             }).records;
     if (!stored.empty() && has_address(stored.front(), new_address)) return stored.front();

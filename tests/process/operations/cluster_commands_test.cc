@@ -54,6 +54,19 @@ TEST_F(ClusterToolTest, InvalidArgumentsChangeNothing) {
   EXPECT_EQ(read_whole_file(directory.get_path("store/bank/shard-00000")), record);
 }
 
+TEST_F(ClusterToolTest, FailedWriteOfAReplacementHasAnUnknownOutcome) {
+  ASSERT_EQ(run_tool("cluster create", format_shard(0)).exit_code, 0);
+  const std::string lock_path = directory.get_path("store/bank/shard-00000.lock");
+  std::filesystem::remove(lock_path);
+  std::filesystem::create_directory(lock_path);
+  const std::string arguments = fmt::format("--from {} --to {}", addresses[0], addresses[3]);
+  EXPECT_THAT(run_tool("shard replace", arguments), is_failure(3, "the record may still change"));
+  std::filesystem::remove(lock_path);
+  EXPECT_EQ(run_tool("shard replace", arguments).exit_code, 0);
+  EXPECT_THAT(run_tool("shard replace", arguments),
+              is_failure(2, "an earlier replacement may have finished"));
+}
+
 TEST_F(ClusterToolTest, UnreachableStoreIsNotInvalidInput) {
   store = "etcd:" + make_listen_addresses(1)[0];
   const CommandResult result = run_tool("cluster create", "--json" + format_shard(0));

@@ -1,3 +1,4 @@
+#include "crpc/replication/recovery.h"
 #include "process/operations/shard_fixture.h"
 
 namespace crpc::test {
@@ -173,6 +174,59 @@ TEST_F(ShardCommandsTest, RecoverRewritesALostStoreWhileTheShardServesAndAfterIt
     EXPECT_EQ(recover_shard()["accept_loss_after"] == "none", !restarts_replicas);
     EXPECT_EQ(count_updates(), update_count);
   }
+}
+
+TEST_F(ShardCommandsTest, RecoverFindsAPrimaryThatTheRestoredRecordLacks) {
+  start_shard();
+  const std::uint64_t update_count = run_load();
+  const std::string record_path = directory.get_path("store/bank/shard-00000");
+  const std::string record = read_whole_file(record_path);
+  ASSERT_EQ(run_tool("shard replace", fmt::format("--from {} --to {}", addresses[2], addresses[3])).exit_code,
+            0);
+  start_replica(addresses[3]);
+  wait_until_healthy();
+  replicas.erase(addresses[2]);
+  ASSERT_EQ(run_with_key("shard transfer", "--shard 0 --to " + addresses[3]).error_output, "");
+  write_whole_file(record_path, record);
+
+  const nlohmann::json outdated = wait_for_status([](const nlohmann::json& shard) {
+    return shard["replicas"].size() == 4 && shard["replicas"][3].contains("store_error");
+  });
+  EXPECT_EQ(outdated["primary"], addresses[3]);
+  const std::time_t start_time = std::time(nullptr);
+  EXPECT_EQ(recover_shard()["accept_loss_after"], "none");
+  const nlohmann::json recovered = wait_until_healthy();
+  EXPECT_EQ(recovered["replicas"][2]["address"], addresses[3]);
+  EXPECT_GE(replication::get_recovery_generation(recovered["epoch"]), static_cast<std::uint64_t>(start_time));
+  EXPECT_EQ(count_updates(), update_count);
+}
+
+TEST_F(ShardCommandsTest, RecordWithAnotherShardCountIsRefused) {
+  has_disks = true;
+  start_shard();
+  const std::uint64_t update_count = run_load();
+  std::filesystem::remove_all(directory.get_path("store"));
+  ASSERT_EQ(run_tool("cluster create", format_shard(0) + format_shard(3)).exit_code, 0);
+  EXPECT_THAT(run_with_key("shard recover", "--shard 0").error_output,
+              HasSubstr("is not a replica of shard 0 of 2"));
+  replicas.clear();
+  try {
+    start_replica(addresses[0]);
+    EXPECT_NE(replicas[addresses[0]]->wait_for_exit(), 0);
+  } catch (const Error& error) {
+    EXPECT_THAT(error.what(), HasSubstr("exited with code"));  // It may exit before it reports its address.
+  }
+
+  replicas.clear();
+  std::filesystem::remove_all(directory.get_path("store"));
+  ASSERT_EQ(run_tool("cluster create", format_shard(0)).exit_code, 0);
+  for (std::size_t index = 0; index < 3; ++index) start_replica(addresses[index]);
+  wait_for_status([](const nlohmann::json& shard) {
+    return std::ranges::all_of(shard["replicas"],
+                               [](const auto& replica) { return replica.contains("store_error"); });
+  });
+  recover_shard();
+  EXPECT_EQ(count_updates(), update_count);
 }
 
 TEST_F(ShardCommandsTest, DamagedDirectoryIsReportedAndAnEmptyOneIsRebuilt) {

@@ -10,6 +10,11 @@ class MoveTest : public ShardRecoveryTest {
  protected:
   ShardRecord get_stored_record() { return shard->get_stored_record().value(); }
   bool is_moving() { return agreement::is_moving(get_stored_record()); }
+  /// Returns before any process has read that record, which the steps of wait_until are too long for.
+  void wait_for_record(bool has_next_members) {
+    for (int step = 0; step < 1'000'000 && is_moving() != has_next_members; ++step) run_for(microseconds(10));
+    ASSERT_EQ(is_moving(), has_next_members);
+  }
   void expect_finished_move() {
     run_for(milliseconds(10));  // The operator's write lands.
     wait_until([&] {
@@ -121,7 +126,7 @@ TEST_F(MoveTest, PrimaryFirstRebuildsABackupAtItsOldAddress) {
 TEST_F(MoveTest, MoveIsCancelledIfTheJoinerCrashes) {
   start_shard();
   move_shard(kA, kB, kD);
-  wait_until([&] { return is_moving(); });
+  wait_for_record(/*has_next_members=*/true);
   shard->kill_process(kD);
   wait_until([&] { return !is_moving(); }, 2 * options.consensus.election_timeout);
   shard->kill_process(kA);
@@ -131,7 +136,7 @@ TEST_F(MoveTest, MoveIsCancelledIfTheJoinerCrashes) {
 TEST_F(MoveTest, CancelledMoveStartsAgainInANewEpoch) {
   start_shard();
   move_shard(kA, kB, kD);
-  wait_until([&] { return is_moving(); });
+  wait_for_record(/*has_next_members=*/true);
   shard->block_node(kD, 1);
   wait_until([&] { return get_consensus(kA).get_epoch() > 1 && get_consensus(kA).is_serving(); });
   const Epoch epoch = get_consensus(kA).get_epoch();
@@ -183,13 +188,13 @@ TEST_F(MoveTest, MoveThatMayHaveFinishedIsNotCancelled) {
 TEST_F(MoveTest, RecordThatARollbackHasErasedIsNotTheOutcomeOfTheSwap) {
   start_shard();
   move_shard(kA, kB, kD);
-  wait_until([&] { return is_moving(); });
+  wait_for_record(/*has_next_members=*/true);
   ShardRecord erased = get_stored_record();
   ++erased.revision;
   erased.addresses[2] = get_node_address(kC);
   // The swap of the members lands after the rollback. A gets only a late reply with the operator's erased
   // write.
-  wait_until([&] { return !is_moving(); });
+  wait_for_record(/*has_next_members=*/false);
   shard->get_store().set_reachable(kA, false);
   split_network({kA, kC}, {kB, kD});
   ASSERT_TRUE(agreement::is_moving(*get_consensus(kA).get_record()));
@@ -226,7 +231,7 @@ TEST_F(MoveTest, NoMoveStartsRightAfterAMemberHasCrashed) {
 TEST_F(MoveTest, NoMemberLeavesWhileTheRecordNamesNextMembers) {
   start_shard();
   move_shard(kA, kB, kD);
-  wait_until([&] { return is_moving(); });
+  wait_for_record(/*has_next_members=*/true);
   shard->block_link(kA, kD, kEntryLane, 1);
   get_consensus(kB).request_leave();
   wait_until([&] { return get_consensus(kB).can_leave(); });

@@ -285,14 +285,42 @@ TEST_P(UncommittedEntryTest, RecoveryDiscardsWhatALaterPrimaryMayHaveRejected) {
   expect_convergence();
 }
 
-TEST_P(UncommittedEntryTest, RecoveryKeepsThemIfAllThreeCopiesShowNoLaterCommit) {
-  wait_until([&] { return get_record().epoch == 2; });
-  cut_all_power();
+TEST_P(UncommittedEntryTest, RecoveryDiscardsThemIfTheStoreHasLostTheLaterEpoch) {
+  const ShardRecord earlier = get_record();
+  const std::vector<DiskImage> images = save_all_disks();
+  wait_until([&] { return shard->find_primary() && shard->find_primary() != kA; });
+  shard->get_store().set_records(kService, {earlier});
+  restart_from_copies(images);
   shard->block_node(kA, -1);
+  run_for(seconds(2));
+  EXPECT_EQ(propose_recovery().plan.max_index, commit_index);
+}
+
+TEST_F(OperatorRecoveryTest, RecoveryKeepsAnEntryThatTwoDisksHave) {
+  start_operated_shard();
+  shard->block_node(kC, 1);
+  commit_command();
+  const LogIndex index = get_status(kA).commit_index;
+  cut_all_power();
+  shard->block_node(kC, -1);
   shard->get_store().set_records(kService, {get_record()});
   start_all_processes();
   run_for(seconds(2));
-  EXPECT_EQ(propose_recovery().confirmation, fmt::format("1:{}", commit_index + 3));
+  ASSERT_LT(get_status(kA).known_commit_index.value_or(0), index);
+  EXPECT_EQ(propose_recovery().confirmation, fmt::format("1:{}", index));
+  EXPECT_THAT(propose_recovery().description, ::testing::Not(HasSubstr("not executed")));
+}
+
+TEST_F(OperatorRecoveryTest, RecoveryKeepsTheWholeLogOfTheLastEpoch) {
+  start_operated_shard();
+  commit_command();
+  const LogIndex index = get_status(kA).commit_index;
+  cut_all_power();
+  shard->start_process(kA);
+  run_for(seconds(2));
+  ASSERT_LT(get_status(kA).known_commit_index.value_or(0), index);
+  EXPECT_EQ(propose_recovery().confirmation, fmt::format("1:{}", index));
+  EXPECT_THAT(propose_recovery().description, ::testing::Not(HasSubstr("not executed")));
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutRestart, UncommittedEntryTest, ::testing::Bool());
