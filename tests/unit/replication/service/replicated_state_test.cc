@@ -292,6 +292,21 @@ TEST(ReplicatedStateTest, AnOversizedResultIsAnAbortInsteadOfAnAllocation) {
   EXPECT_EQ(holder.apply_command(detail::kNoConnection, {}, ""), detail::ResultKind::kAbort);
 }
 
+// A large allowance for the earlier findings stands for a result of almost 1 GiB.
+TEST(ReplicatedStateTest, ARecordThatCouldOverflowTheResultOfAResolutionIsReportedAsTooLarge) {
+  const ByteBuffer body = StateHolder::encode_command({}, "input");
+  ByteBuffer results;
+  detail::append_result(results, {detail::ResultKind::kSuccess, as_bytes("result")});
+  detail::CompletionRecords records;
+  records.store_run(0, 1, body.get_view().subspan(sizeof(detail::RunHeader)), results.get_view(), false);
+  const detail::ResolutionRequest request{0, kAppendMethod};
+  ByteBuffer findings;
+  records.append_findings({&request, 1}, detail::ResultHeader::kMaxPayloadBytes / 2, findings);
+  ASSERT_EQ(findings.size(), sizeof(detail::Finding));
+  EXPECT_EQ(detail::FieldReader(findings.get_view()).read_value<detail::Finding>(),
+            detail::Finding::kTooLarge);
+}
+
 TEST(ReplicatedStateTest, AnUnregisteredMethodIsAnErrorUnlessThePrimaryHadNotRegisteredItEither) {
   StateHolder holder;
   holder.methods.clear();
