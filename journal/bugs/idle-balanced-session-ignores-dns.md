@@ -6,8 +6,8 @@
 
 **Cause.** A WELCOME starts the periodic lookup of its peer. A balanced session connects only through the peers of single addresses, and its balancer looks the name up only while there are calls.
 
-**Fix.** Opening a balanced session starts the timer.
+**Fix.** Opening any session to a host name starts the timer. A first fix covered only balanced sessions, but an unused session had the same gap. A `Client` opens such a session on its thread at once, instead of at the first call.
 
 **Cost.** One lookup about every 10 s per idle name, as for an ordered session.
 
-**Test.** `BalancingTest.IdleSessionFollowsItsHostName`.
+**Tests.** `BalancingTest.IdleSessionFollowsItsHostName`, `AddressChoiceTest.UnusedSessionFollowsItsHostName` and `HostNameTest`.

@@ -269,6 +269,10 @@ void ClientThread::expect_several_peers() {
   post_task([this](Endpoint&) { engine_.expect_several_peers(); });
 }
 
+void ClientThread::open_session(std::shared_ptr<SessionTarget> target) {
+  post_task([this, target = std::move(target)](Endpoint&) { get_session(*target); });
+}
+
 void ClientThread::cancel_call(SessionTarget& target, CallId id) {
   if (get_call_origin(id) == CallOrigin::kRefusal) return;
   post_task([this, &target, id](Endpoint&) {

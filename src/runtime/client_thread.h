@@ -27,7 +27,7 @@ struct SessionTarget : std::enable_shared_from_this<SessionTarget> {
   SessionTarget(ServerName server_name, SessionOptions session_options)
       : server(std::move(server_name)), options(std::move(session_options)) {}
 
-  Session session;  ///< Opened on first use.
+  Session session;  ///< Opened on first use, or by ClientThread::open_session.
   /// While this is set, the submitting threads refuse the session's calls.
   std::atomic<bool> is_queue_full{false};
   bool has_capacity_waiter = false;
@@ -59,6 +59,9 @@ class ClientThread final : public EndpointThread, private CallSource {
 
   /// The endpoint learns of a session only with its first call, which another server's backlog could refuse.
   void expect_several_peers();
+
+  /// Opens the session of `target` before its first call.
+  void open_session(std::shared_ptr<SessionTarget> target);
 
   void cancel_call(SessionTarget& target, CallId id);
   void notify_on_capacity(SessionTarget& target, std::size_t request_bytes,

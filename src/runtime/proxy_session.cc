@@ -4,6 +4,7 @@
 
 #include "api/allocation_refusal.h"
 #include "api/refusal_delivery.h"
+#include "core/path/name_state.h"
 #include "endpoint/endpoint_session.h"
 #include "runtime/result_waiter.h"
 #include "util/assert.h"
@@ -128,6 +129,9 @@ class ProxySession final : public ProxyBackend {
 Session make_proxy_session(std::shared_ptr<ClientThread> thread, const ServerName& server,
                            const SessionOptions& options) {
   auto target = std::make_shared<SessionTarget>(server, options);
+  // The endpoint looks up only the host names of its sessions.
+  if (const NameState* name = NameState::find_state(server); name != nullptr && name->has_resolver())
+    thread->open_session(target);
   return Session(std::make_shared<ProxySession>(std::move(thread), std::move(target)));
 }
 

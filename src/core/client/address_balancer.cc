@@ -41,8 +41,7 @@ AddressBalancer::AddressBalancer(CoreContext& context, CallQueues& queues, Conne
       queues_(queues),
       connections_(connections),
       owner_(owner),
-      name_(*NameState::find_state(owner.peer->routes.get_name())),
-      last_session_(&owner) {
+      name_(*NameState::find_state(owner.peer->routes.get_name())) {
   // Clients that make one call each must not all choose the first address.
   if (!is_ordered()) start_index_ = draw_random<std::uint32_t>(context.entropy);
 }
@@ -55,8 +54,12 @@ std::vector<ClientSession*> AddressBalancer::list_sessions() const {
   return sessions;
 }
 
-const ClientSession& AddressBalancer::get_limiting_session() const {
-  return is_ordered() && !owner_.peer->failures.is_failing() ? owner_ : *last_session_;
+const ClientSession& AddressBalancer::find_limiting_session() {
+  if (is_ordered() && !owner_.peer->failures.is_failing()) return owner_;
+  const std::size_t start_index = start_index_;
+  const Choice choice = choose_member(Purpose::kMove, context_.clock->get_recent_time());
+  start_index_ = start_index;
+  return choice.member != nullptr ? *choice.member->session : owner_;
 }
 
 void AddressBalancer::update_addresses() {
@@ -205,7 +208,6 @@ ClientSession& AddressBalancer::select_session(bool is_retry, TimePoint now) {
   const Choice choice = choose_member(is_retry ? Purpose::kRetry : Purpose::kNewCall, now);
   ClientSession& session = choice.member != nullptr ? *choice.member->session : owner_;
   if (choice.is_trial) session.peer->failures.start_trial(context_.options.tuning.failure_timeout, now);
-  last_session_ = &session;
   return session;
 }
 
@@ -265,7 +267,6 @@ bool AddressBalancer::check_members(TimePoint now) {
     const bool is_idle = member.session->reference_count == 1;
     has_calls |= !is_idle;
     if (member.is_listed || !is_idle) return false;
-    if (last_session_ == member.session) last_session_ = &owner_;
     queues_.release_session(*member.session);
     return true;
   });

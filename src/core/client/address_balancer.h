@@ -25,8 +25,8 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
   ClientSession& get_owner() const { return owner_; }
   /// Returns the member sessions other than the owner.
   std::vector<ClientSession*> list_sessions() const;
-  /// Returns the session whose queue decides whether the owner can take a call.
-  const ClientSession& get_limiting_session() const;
+  /// Returns the session that would get a new call, whose queue thus decides whether the owner can take it.
+  const ClientSession& find_limiting_session();
 
   /// Returns the session for a new call.
   ClientSession& select_session(bool is_retry, TimePoint now);
@@ -92,7 +92,6 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
   std::map<std::uint64_t, std::vector<ClientSession*>> shared_servers_;
   /// The next search starts behind the latest choice, so that equal members take turns.
   std::size_t start_index_ = 0;
-  const ClientSession* last_session_;
 };
 
 }  // namespace crpc::detail

@@ -47,8 +47,14 @@ void ClientEngine::open_session(const std::shared_ptr<ClientSession>& session, c
 std::optional<CallError> ClientEngine::check_admission(const ClientSession& owner, std::size_t request_bytes,
                                                        std::size_t call_count) const {
   const ClientSession& session = owner.has_address_choice && owner.balancer && !owner.is_closed
-                                     ? owner.balancer->get_limiting_session()
+                                     ? owner.balancer->find_limiting_session()
                                      : owner;
+  return check_own_queue(session, request_bytes, call_count);
+}
+
+std::optional<CallError> ClientEngine::check_own_queue(const ClientSession& session,
+                                                       std::size_t request_bytes,
+                                                       std::size_t call_count) const {
   const std::optional<CallError> error = check_limits(session, request_bytes, call_count);
   return error || !is_over_expiry_limit(session) ? error : queues_.describe_excess_calls();
 }
@@ -201,7 +207,7 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
   // A Client applies the expiry limit before its ring. Refusing a call here would cost as much as its expiry.
   const bool is_from_ring = submission.submit_time != TimePoint{};
   const auto error = is_from_ring ? check_limits(call.session, request_bytes, 1)
-                                  : check_admission(call.session, request_bytes);
+                                  : check_own_queue(call.session, request_bytes, 1);
   // The calls that fill the endpoint's queue may be waiting for a control call, such as the search for a
   // primary.
   const bool may_pass = is_control_method(submission.method) &&

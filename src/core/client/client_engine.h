@@ -61,6 +61,9 @@ class ClientEngine {
   void shut_down();
 
  private:
+  /// As check_admission, for the queue of `session` itself, whatever its balancer would choose.
+  std::optional<CallError> check_own_queue(const ClientSession& session, std::size_t request_bytes,
+                                           std::size_t call_count) const;
   struct RefusedCall {
     CallCallback callback;
     Completion completion;

@@ -117,9 +117,8 @@ void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const S
   peer.sessions[index] = std::move(session);
   peer.close_time = TimePoint::max();
   ++context_.statistics.client_sessions;
-  // The timer repeats the lookup. A balanced session connects only through other peers, so no WELCOME arms
-  // it.
-  if (peer.sessions[index]->is_balanced && peer.routes.has_host_name())
+  // The timer repeats the lookup, which an unused or balanced session needs without a connection of `peer`.
+  if (peer.routes.has_host_name() && peer.timer_time == TimePoint::max())
     arm_peer_timer(peer, context_.clock->get_recent_time());
 }
 

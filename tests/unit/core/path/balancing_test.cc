@@ -190,6 +190,24 @@ TEST_F(BalancingTest, CapacityReturnsWithThatOfAServer) {
   EXPECT_TRUE(*has_capacity);
 }
 
+TEST_F(BalancingTest, CapacityReturnsWhileTheLatestServerStaysFull) {
+  SessionOptions options = kBalancedSession;
+  options.slot_count = options.max_queued_calls = 1;
+  open_session(options);
+  run_load(30);
+  behaviors.fill(Behavior::kHold);
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    while (submit_call(kCustom, "a").completions.empty()) simulation.run_for(1ms);
+    const auto has_capacity = std::make_shared<bool>();
+    session.notify_on_capacity(0, [has_capacity] { *has_capacity = true; });
+    simulation.run_for(5ms);
+    ASSERT_FALSE(*has_capacity);
+    std::ranges::find_if(deferred_calls, &ServerCall::operator bool)->respond(ByteView());
+    simulation.run_for(5ms);
+    ASSERT_TRUE(*has_capacity) << "round " << index;
+  }
+}
+
 TEST_F(BalancingTest, NewCallsFollowTheAddressesOfTheName) {
   const MutableServerName name({addresses[0], addresses[1]});
   session = client->get_endpoint().open_session(name, kBalancedSession);
@@ -217,6 +235,16 @@ TEST_F(BalancingTest, IdleSessionFollowsItsHostName) {
   simulation.run_for(16s);
   run_load(100);
   EXPECT_EQ(arrival_counts, (Counts{0, 100, 0}));
+}
+
+TEST_F(AddressChoiceTest, UnusedSessionFollowsItsHostName) {
+  simulation.set_dns_record("bank", {addresses[0]});
+  session = client->get_endpoint().open_session(simulation.resolve_name("bank"), kUnnamedSession);
+  simulation.set_dns_record("bank", {addresses[1]});
+  simulation.run_for(16s);
+  run_load(100);
+  EXPECT_EQ(arrival_counts, (Counts{0, 100, 0}));
+  EXPECT_EQ(servers[0]->get_endpoint().get_statistics().datagrams_received, 0U);
 }
 
 TEST_F(BalancingTest, RedirectEndsTheBalancing) {
