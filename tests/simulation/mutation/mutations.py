@@ -67,8 +67,9 @@ MUTATIONS = [
     # Names and routes.
     Mutation("forgotten-service-name", "right-shard",
              "find_or_create_peer(server, options.service_name, options.connection_index,"
-             " session->follows_redirects)",
-             'find_or_create_peer(server, "", options.connection_index, session->follows_redirects)',
+             " session->follows_redirects, session->key_scope)",
+             'find_or_create_peer(server, "", options.connection_index, session->follows_redirects,'
+             " session->key_scope)",
              is_routing=True),
     Mutation("resolution-becomes-refusal", "not-executed",
              "resolution.status != Status::kCancelled || resolution.execution != Execution::kNotExecuted",
@@ -101,7 +102,7 @@ MUTATIONS = [
     Mutation("overlapping-key-offers", "NoCallKeepsTheOldIdentityAfterAnyLossOrOverlappingChanges",
              "state_ == State::kOffered", "false", program="security_test"),
     Mutation("call-before-server-proof", "ClientThatDropsItsKeySendsNoCallToAServerWithoutTheNewOne",
-             "!key_ring_.has_key(channel_.key_id)", "false", program="security_test"),
+             "!key_ring_.has_key(channel_.key_id, scope_)", "false", program="security_test"),
     Mutation("replays-need-no-token", "ReplayedHellosAreBoundedAndEvictNoClient",
              "queue_.size() + connections_.get_unconfirmed_count() < kMaxHandshakesWithoutToken", "true",
              program="security_test"),
