@@ -145,6 +145,11 @@ std::string explain_refusal(const ProcessState& process, const RecordClient& rec
   }
   if (const std::string problem = records.describe_problem(); !problem.empty())
     return "the primary is silent, and a takeover needs the store: " + problem;
+  // The source of a recovery may have begun to read a snapshot before it saw the record.
+  if (std::ranges::count(record->members, MemberId{0}, &Member::id) > 1) {
+    return fmt::format("{} has not completed the recovery. If that persists, run 'crpc shard recover' again",
+                       record->primary.address.to_string());
+  }
   return "the primary is silent, and a takeover is in progress";
 }
 

@@ -242,6 +242,27 @@ TEST_F(OperatorRecoveryTest, ReplacedReplicaLeadsTheToolToItsCopyAfterTheStoreIs
   EXPECT_EQ(propose_recovery().plan.last_index, get_consensus(kA).get_last_position().index);
 }
 
+TEST_F(OperatorRecoveryTest, RecoveryWhoseSourceHasLostItsStateAsksForAnother) {
+  options.snapshot = {.chunk_count = 10, .chunk_time = milliseconds(50)};
+  start_operated_shard();
+  move_shard(kA, kB, kD);
+  wait_until([&] { return !get_status(kD).has_state; });
+  for (const std::size_t sender : {kA, kB, kC}) shard->block_link(sender, kD, kSnapshotLane, 1);
+  // A swap that D has sent before the snapshot's first chunk lands now.
+  ShardRecord record = get_record();
+  record.epoch += Epoch{1} << kRecoveryGenerationShift;
+  record.primary = get_status(kD).self;
+  record.members = {Member{}, Member{}, record.primary};
+  record.commit_epoch = record.commit_index = 0;
+  shard->get_store().connect_client(kD)->compare_and_swap(kService, get_record(), record,
+                                                          [](const StoreReply&) {});
+  run_for(seconds(2));
+  EXPECT_THAT(get_status(kA).refusal_reason, HasSubstr("run 'crpc shard recover' again"));
+  for (const std::size_t sender : {kA, kB, kC}) shard->block_link(sender, kD, kSnapshotLane, -1);
+  recover_shard();
+  expect_convergence();
+}
+
 class UncommittedEntryTest : public OperatorRecoveryTest, public ::testing::WithParamInterface<bool> {
  protected:
   /// Cuts A off with three uncommitted entries, and restarts it if the parameter says so.

@@ -138,7 +138,8 @@ class SeedRun {
     SimulatedProcess* primary =
         shard_.find_process(get_node_index(record.primary.address), record.primary.id);
     return primary != nullptr && primary->get_consensus().get_epoch() == record.epoch &&
-           (primary->get_consensus().get_role() == ConsensusRole::kPrimary || has_one_member);
+           (primary->get_consensus().get_role() == ConsensusRole::kPrimary ||
+            (has_one_member && primary->get_consensus().get_status().has_state));
   }
 
   /// Whether the store has the record that the primary knows, and the primary trusts it.
