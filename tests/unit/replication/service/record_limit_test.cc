@@ -63,6 +63,7 @@ TEST_F(RecordLimitTest, AnUnacknowledgedRecordOutlivesTheLoggingOfAcknowledgemen
   ASSERT_EQ(append_item("a"), "1");
   simulation.partition_one_way(get_node(0), *client);
   std::vector<std::shared_ptr<std::string>> outcomes;
+  outcomes.reserve(3);
   for (int count = 0; count < 3; ++count)
     outcomes.push_back(start_call(session, kSummaryMethod, "large", {.timeout = 10s}));
   simulation.run_for(500ms);
