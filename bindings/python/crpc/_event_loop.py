@@ -1,7 +1,10 @@
 """Wakes asyncio tasks when their results are ready, through one eventfd per event loop."""
 
 import asyncio
+import contextlib
 import os
+import select
+import selectors
 import time
 import weakref
 
@@ -9,6 +12,17 @@ from . import _native
 
 # A callback that starts later than this, in seconds, has waited for other work of its event loop.
 _MAX_IDLE_LOOP_DELAY = 20e-6
+
+
+def _unshare_epoll_instance(selector: selectors.EpollSelector) -> None:
+    """Gives `selector` an epoll instance of this process, with the same descriptor and registrations."""
+    descriptor = selector.fileno()
+    with select.epoll() as epoll:
+        for key in selector.get_map().values():
+            with contextlib.suppress(OSError):  # The application may have closed the descriptor.
+                epoll.register(key.fd, (select.EPOLLIN if key.events & selectors.EVENT_READ else 0) |
+                               (select.EPOLLOUT if key.events & selectors.EVENT_WRITE else 0))
+        os.dup2(epoll.fileno(), descriptor, inheritable=False)
 
 
 class Dispatcher:
@@ -48,13 +62,21 @@ class Dispatcher:
             pending.remove_listener(self._queue, token)
 
     def detach_from_parent(self) -> None:
-        """Leaves the eventfd to the parent process, and wakes the inherited tasks, which then raise Error.
-
-        The reader stays registered, because the loop's epoll instance is shared with the parent too.
-        """
+        """Leaves the eventfd to the parent process, and wakes the inherited tasks, which then raise Error."""
         self._is_inherited = True
-        if self._futures and not self._loop.is_closed():
+        if self._loop.is_closed():
+            return
+        if self._futures:
             self._loop.call_soon_threadsafe(self._complete_futures, list(self._futures))
+        # Removing the reader from an epoll instance that is still shared would remove the parent's too.
+        # asyncio has no public access to the selector, and other kinds of loop keep the reader.
+        selector = getattr(self._loop, "_selector", None)
+        if isinstance(selector, selectors.BaseSelector):
+            # Without a free descriptor, or if another thread was closing the loop, the reader stays too.
+            with contextlib.suppress(OSError, ValueError):
+                if isinstance(selector, selectors.EpollSelector):
+                    _unshare_epoll_instance(selector)
+                self._loop.remove_reader(self._queue.get_descriptor())
 
     def _handle_readable_queue(self) -> None:
         if self._is_inherited:

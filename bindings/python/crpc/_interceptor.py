@@ -4,6 +4,7 @@ import logging
 import os
 from collections.abc import Callable
 from inspect import iscoroutinefunction
+from itertools import starmap
 from typing import Any, cast
 
 from . import _native
@@ -18,11 +19,14 @@ class _ObservedResult:
     """Has the methods of _native.PendingResult. The client's own threads cannot run the observer, because
     they never take the GIL, so the first thread that reads, cancels or drops the result does."""
 
+    # These apply if KeyboardInterrupt ends __init__. Nothing appends to the list.
+    pending: _native.PendingResult | None = None
+    _observers: list[Observer] = []
+
     def __init__(self, observer: Observer) -> None:
+        self._process_id = os.getpid()
         # list.pop is atomic, so only one thread gets the observer.
         self._observers = [observer]
-        self._process_id = os.getpid()
-        self.pending: _native.PendingResult | None = None
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self.pending, name)
@@ -66,18 +70,24 @@ class _InterceptingSession:
                    priority: int, metadata: Metadata | None, *flags: bool) -> _native.PendingResult:
         entries = {} if metadata is None else {**metadata}
         observer = self._interceptor(method, entries)
-        if observer is None:
-            return self._session.start_call(method, request, timeout, deadline, priority, entries, *flags)
-        if not callable(observer) or iscoroutinefunction(observer):
+        if observer is not None and (not callable(observer) or iscoroutinefunction(observer)):
             raise TypeError(f"interceptor returned {observer!r}, not None or a function that is not `async`")
-        result = _ObservedResult(observer)
+        result = None if observer is None else _ObservedResult(observer)
+        arguments = (method, request, timeout, deadline, priority, entries, *flags)
+        submitted: list[_native.PendingResult] = []
         try:
-            result.pending = self._session.start_call(method, request, timeout, deadline, priority, entries,
-                                                      *flags)
+            # As in submit_and_wait_blocking, which cannot cancel a call that this function does not return.
+            submitted.extend(starmap(self._session.start_call, [arguments]))
+            if result is None:
+                return submitted[0]
+            result.pending = submitted[0]
+            return cast(_native.PendingResult, result)
         except BaseException:
-            result.notify_observer()
+            if submitted:
+                submitted[0].cancel_call()
+            if result is not None:
+                result.notify_observer()
             raise
-        return cast(_native.PendingResult, result)
 
     def add_retries(self, *options: Any) -> _native.Session:
         return add_interceptor(self._session.add_retries(*options), self._interceptor)

@@ -62,7 +62,9 @@ def test_ctrl_c_interrupts_and_cancels_a_call(server: Server, statement: str) ->
     f"session.call_blocking({ECHO}, b'', timeout=timeout)",
     f"crpc.BoundMethod(session, {ECHO}, bytes, bytes).call_blocking(b'', timeout=timeout)",
     f"asyncio.new_event_loop().run_until_complete(session.call({ECHO}, b'', timeout=timeout))"])
-def test_ctrl_c_during_the_submission_cancels_a_call(server: Server, statement: str) -> None:
+@pytest.mark.parametrize("interceptor", ["None", "lambda *_: None", "lambda *_: lambda result: None"])
+def test_ctrl_c_during_the_submission_cancels_a_call(server: Server, statement: str,
+                                                     interceptor: str) -> None:
     with start_script(server, f"""
         import _thread, asyncio, functools, signal, time
         signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -73,7 +75,7 @@ def test_ctrl_c_during_the_submission_cancels_a_call(server: Server, statement: 
                 next, map({{None: 1000.0}}.get, map(_thread.interrupt_main, [signal.SIGINT]))))
 
         timeout = InterruptingTimeout()
-        client = crpc.Client(credentials)
+        client = crpc.Client(credentials, interceptor={interceptor})
         session = client.open_session({server.address!r}, slot_count=1, service_name=crpc.UNNAMED)
         session.start_call({HOLD}, b'', timeout=1000)
         try:
@@ -207,7 +209,7 @@ def test_parent_and_child_use_the_inherited_event_loop(server: Server) -> None:
         assert sorted(process.communicate("", 3 * LONG_TIMEOUT)[0].split()) == ["2", "2", "Error", "held"]
 
 
-def test_documented_limit_result_of_the_parent_does_not_wake_an_inherited_loop(server: Server) -> None:
+def test_result_of_the_parent_does_not_wake_an_inherited_loop(server: Server) -> None:
     with start_script(server, f"""
         import asyncio, os, selectors
 
@@ -229,10 +231,7 @@ def test_documented_limit_result_of_the_parent_does_not_wake_an_inherited_loop(s
             os.wait()
         print(loop.run_until_complete(tasks[1]).response.decode())
     """) as process:
-        *ready_counts, response = process.communicate("", LONG_TIMEOUT)[0].split()
-    assert (len(ready_counts), response) == (2, "a")
-    with pytest.raises(AssertionError, match="a ready descriptor"):
-        assert ready_counts == ["0", "0"], "the idle child has a ready descriptor"
+        assert process.communicate("", LONG_TIMEOUT)[0] == "0 0 a\n"
 
 
 def test_awaited_call_finishes_while_each_iteration_of_its_loop_forks(server: Server) -> None:
