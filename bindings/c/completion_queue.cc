@@ -106,6 +106,11 @@ void crpc_completion_queue_destroy(crpc_completion_queue* queue) {
   crpc::detail::retain_inherited_object(queue);
 }
 
+crpc::CallCallback crpc::c::make_queue_callback(crpc_completion_queue* queue, std::uint64_t tag) {
+  require_argument(queue, "queue")->get_fork_detector().check_not_inherited("completion queue");
+  return [queue, tag](const CallResult& result) { queue->add_completion({.tag = tag}, result); };
+}
+
 uint64_t crpc_derive_method_id(const char* method_name) { return crpc::derive_method_id(method_name); }
 
 crpc_submission crpc_session_submit(crpc_session* session, uint64_t method, const void* request,
@@ -113,7 +118,7 @@ crpc_submission crpc_session_submit(crpc_session* session, uint64_t method, cons
                                     bool resolves, crpc_completion_queue* queue, uint64_t tag) {
   crpc_submission submission{};
   submission.error = crpc::c::catch_errors([&] {
-    require_argument(queue, "queue")->get_fork_detector().check_not_inherited("completion queue");
+    crpc::CallCallback callback = crpc::c::make_queue_callback(queue, tag);
     crpc::CallOptions call_options = crpc::c::copy_options(options);
     if (timeout_ns != 0) call_options.timeout = crpc::Duration(timeout_ns);
     if (resolves) {
@@ -123,9 +128,7 @@ crpc_submission crpc_session_submit(crpc_session* session, uint64_t method, cons
     }
     submission.call_id = require_argument(session, "session")
                              ->value.call(method, crpc::c::make_view(request, request_size, "request"),
-                                          call_options, [queue, tag](const crpc::CallResult& result) {
-                                            queue->add_completion({.tag = tag}, result);
-                                          });
+                                          call_options, std::move(callback));
   });
   return submission;
 }

@@ -79,6 +79,9 @@ crpc_error* make_error(const char* message) noexcept;
 ByteView make_view(const void* data, std::size_t size, const char* name);
 CallOptions copy_options(const crpc_call_options* options);
 
+/// Returns a callback that adds its result to `queue`. Throws Error if that is null or inherited.
+CallCallback make_queue_callback(crpc_completion_queue* queue, std::uint64_t tag);
+
 inline auto wrap_callback(crpc_result_callback callback, void* user_data) {
   return [callback, user_data](const crpc::CallResult& result) {
     const crpc_result borrowed_result{crpc::CallResult(result.get_completion())};

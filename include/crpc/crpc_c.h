@@ -36,6 +36,7 @@ typedef struct crpc_mutable_server_name crpc_mutable_server_name;
 typedef struct crpc_session_options crpc_session_options;
 typedef struct crpc_session crpc_session;
 typedef struct crpc_sharded_session crpc_sharded_session;
+typedef struct crpc_sharded_opening crpc_sharded_opening;
 typedef struct crpc_retry_options crpc_retry_options;
 typedef struct crpc_call_options crpc_call_options;
 typedef struct crpc_client_call crpc_client_call;
@@ -234,6 +235,9 @@ crpc_session* crpc_sharded_session_get_shard_for_key(crpc_sharded_session* shard
                                                      size_t key_size);
 crpc_session* crpc_sharded_session_get_shard_for_integer_key(crpc_sharded_session* sharded_session,
                                                              uint64_t key);
+/* The index of the shard that the two functions above select. `shard_count` is not 0. */
+uint32_t crpc_compute_shard_index_for_key(const void* key, size_t key_size, uint32_t shard_count);
+uint32_t crpc_compute_shard_index_for_integer_key(uint64_t key, uint32_t shard_count);
 /* Frees the handle and its sessions. Calls in progress continue. */
 void crpc_sharded_session_destroy(crpc_sharded_session* sharded_session);
 
@@ -405,6 +409,20 @@ CRPC_NODISCARD crpc_submission crpc_session_submit(crpc_session* session, uint64
                                                    const void* request, size_t request_size,
                                                    int64_t timeout_ns, const crpc_call_options* options,
                                                    bool resolves, crpc_completion_queue* queue, uint64_t tag);
+
+/* As crpc_client_open_sharded_session, but it waits for no seed, only for the lookup of host names. Unless it
+ * returns an error, `queue` gets exactly one completion with `tag`, also if `client` is destroyed. */
+CRPC_NODISCARD crpc_error* crpc_client_start_sharded_opening(crpc_client* client, const char* seeds,
+                                                             const char* service,
+                                                             const crpc_session_options* options,
+                                                             crpc_completion_queue* queue, uint64_t tag,
+                                                             crpc_sharded_opening** opening);
+/* After that completion, returns the session or the cause of the failure. `client` has started `opening`. */
+CRPC_NODISCARD crpc_error* crpc_client_finish_sharded_opening(crpc_client* client,
+                                                              const crpc_sharded_opening* opening,
+                                                              crpc_sharded_session** sharded_session);
+/* Frees the handle. If the opening still waits for a seed, it completes with CRPC_STATUS_CANCELLED. */
+void crpc_sharded_opening_destroy(crpc_sharded_opening* opening);
 
 #ifdef __cplusplus
 }

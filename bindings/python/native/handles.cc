@@ -6,14 +6,14 @@
 #include <utility>
 #include <vector>
 
+#include "replication/client/sharded_opening.h"
+
 namespace crpc::python {
 namespace {
 
 /// Bounds the reaction time to Ctrl-C. EINTR would not do: a signal can be delivered to another thread, or
 /// just before the wait begins.
 constexpr Duration kSignalCheckInterval = std::chrono::milliseconds(20);
-/// The same while a sharded session is opened. An attempt must have time to pass over seeds that are down.
-constexpr Duration kMaxOpenAttemptDuration = std::chrono::seconds(1);
 
 /// Releases the GIL for its lifetime.
 class GilRelease {
@@ -36,6 +36,19 @@ class GilRelease {
 };
 
 std::vector<std::weak_ptr<ClientHandle>> open_clients;
+
+/// See ResultHandle::wait_until_ready. A signal handler may fork, so each iteration checks the process.
+bool wait_interruptibly(const ClientHandle& client, PendingResult& result, Duration timeout) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  for (client.check_process(); !result.is_ready(); client.check_process()) {
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    const Duration elapsed = std::chrono::steady_clock::now() - start_time;
+    if (elapsed >= timeout) return false;
+    const GilRelease gil_release;
+    result.wait_for(std::min(timeout - elapsed, kSignalCheckInterval));
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -103,22 +116,16 @@ Session ClientHandle::open_session(const ServerName& server, const SessionOption
   return share_client()->open_session(server, options);
 }
 
-replication::ShardedSession ClientHandle::open_sharded_session(
-    const ServerName& seeds, const std::string& service, replication::ShardedSessionOptions options) const {
-  for (Duration remaining_time = options.open_timeout;;) {
-    options.open_timeout = std::min(remaining_time, kMaxOpenAttemptDuration);
-    const TimePoint start_time = std::chrono::steady_clock::now();
-    try {
-      std::shared_ptr<Client> client = share_client();
-      const GilRelease gil_release;
-      return {*std::exchange(client, nullptr), seeds, service, options};
-    } catch (const Error&) {
-      const Duration elapsed = std::chrono::steady_clock::now() - start_time;
-      if (elapsed < options.open_timeout || elapsed >= remaining_time) throw;
-      remaining_time -= elapsed;
-    }
-    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-  }
+std::vector<Session> ClientHandle::open_shard_sessions(
+    const ServerName& seeds, const std::string& service,
+    const replication::ShardedSessionOptions& options) const {
+  const auto readiness = std::make_shared<PendingResult>();
+  // The wait holds no reference to the client, so close ends it.
+  const replication::detail::ShardedOpening<Client> opening(
+      *share_client(), seeds, service, options,
+      [readiness](const CallResult& result) { readiness->set_result(result); });
+  wait_interruptibly(*this, *readiness, Duration::max());
+  return opening.open_shard_sessions(*share_client());
 }
 
 void ClientHandle::set_credentials(const Credentials& credentials) const {
@@ -163,15 +170,7 @@ PendingResult& ResultHandle::get_pending_result() const {
 }
 
 bool ResultHandle::wait_until_ready(Duration timeout) const {
-  const TimePoint start_time = std::chrono::steady_clock::now();
-  while (!get_pending_result().is_ready()) {
-    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-    const Duration elapsed = std::chrono::steady_clock::now() - start_time;
-    if (elapsed >= timeout) return false;
-    const GilRelease gil_release;
-    pending_result_->wait_for(std::min(timeout - elapsed, kSignalCheckInterval));
-  }
-  return true;
+  return wait_interruptibly(*session_.client, *pending_result_, timeout);
 }
 
 bool ResultHandle::spin_until_ready() const {

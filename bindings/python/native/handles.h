@@ -30,8 +30,8 @@ class ClientHandle {
   void check_process() const;
   Session open_session(const ServerName& server, const SessionOptions& options) const;
   /// Waits without the GIL, and runs Python's signal handlers, whose exceptions it propagates.
-  replication::ShardedSession open_sharded_session(const ServerName& seeds, const std::string& service,
-                                                   replication::ShardedSessionOptions options) const;
+  std::vector<Session> open_shard_sessions(const ServerName& seeds, const std::string& service,
+                                           const replication::ShardedSessionOptions& options) const;
   void set_credentials(const Credentials& credentials) const;
   Statistics get_statistics() const { return share_client()->get_statistics(); }
   /// Returns once the client is destroyed, so it waits for a set_credentials or close of another thread.

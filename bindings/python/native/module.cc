@@ -76,11 +76,9 @@ std::vector<SessionHandle> open_shard_sessions(const std::shared_ptr<ClientHandl
   const ServerName seed_name = py::isinstance<MutableServerName>(seeds)
                                    ? ServerName(seeds.cast<const MutableServerName&>())
                                    : resolve_seeds(seeds);
-  const replication::ShardedSession session =
-      client->open_sharded_session(seed_name, convert_text(service, "service"), options);
   std::vector<SessionHandle> shards;
-  for (std::uint32_t index = 0; index < session.get_shard_count(); ++index)
-    shards.push_back({client, session.get_shard(index)});
+  for (Session& session : client->open_shard_sessions(seed_name, convert_text(service, "service"), options))
+    shards.push_back({client, std::move(session)});
   return shards;
 }
 

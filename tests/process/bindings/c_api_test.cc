@@ -683,6 +683,31 @@ TEST_F(CApiTest, ShardedSessionReportsSeedThatIsNoReplica) {
   EXPECT_EQ(sharded_session, nullptr);
 }
 
+TEST_F(CApiTest, ShardedOpeningCompletesOnceAfterItsFailureOrDestruction) {
+  const auto queue = create_owned(crpc_completion_queue_destroy, crpc_completion_queue_create);
+  const auto start_opening = [&](const std::string& seeds, std::uint64_t tag) {
+    return create_owned(crpc_sharded_opening_destroy, crpc_client_start_sharded_opening, client.get(),
+                        seeds.c_str(), "counter", nullptr, queue.get(), tag);
+  };
+  const auto wait_for_completion = [&] {
+    const crpc_completion* completions = nullptr;
+    std::size_t count = 0;
+    while ((count = crpc_completion_queue_take(queue.get(), &completions)) == 0) std::this_thread::yield();
+    EXPECT_EQ(count, 1U);
+    return std::pair<std::uint64_t, crpc_status>(completions->tag, completions->status);
+  };
+  crpc_sharded_session* sharded_session = nullptr;
+  auto opening = start_opening(server.get_local_address().to_string(), 1);
+  EXPECT_THAT(wait_for_completion(), testing::Pair(1U, CRPC_STATUS_UNAVAILABLE));
+  EXPECT_THAT(take_message(crpc_client_finish_sharded_opening(client.get(), opening.get(), &sharded_session)),
+              HasSubstr("no seed has stated the shards of service counter"));
+  opening = start_opening("127.0.0.1:1", 2);
+  EXPECT_THAT(take_message(crpc_client_finish_sharded_opening(client.get(), opening.get(), &sharded_session)),
+              HasSubstr("has not completed yet"));
+  opening.reset();
+  EXPECT_THAT(wait_for_completion(), testing::Pair(2U, CRPC_STATUS_CANCELLED));
+}
+
 TEST(CApiNamesTest, UndefinedValuesAreUnrecognized) {
   for (const int value : {-1, 200, 256}) {
     EXPECT_STREQ(crpc_status_get_name(value), "unrecognized");

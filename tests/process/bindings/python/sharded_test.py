@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -99,6 +100,22 @@ def test_every_call_has_one_effect_across_a_takeover(cluster: Cluster, signal_nu
 def test_wrong_service_is_reported(cluster: Cluster) -> None:
     with pytest.raises(crpc.Error, match="belongs to the service 'counter'"):
         cluster.client.open_sharded_session(cluster.addresses[0], "balances", open_timeout=LONG_TIMEOUT)
+
+
+def test_live_seed_is_reached_behind_seeds_that_are_down(cluster: Cluster) -> None:
+    seeds = make_listen_addresses(100) + cluster.addresses[:1]
+    session = cluster.client.open_sharded_session(seeds, "counter", open_timeout=LONG_TIMEOUT)
+    assert session.shard_count == SHARD_COUNT
+
+
+def test_close_ends_an_opening() -> None:
+    with ThreadPoolExecutor(1) as executor, crpc.Client(crpc.Credentials.make_insecure()) as client:
+        future = executor.submit(client.open_sharded_session, make_listen_addresses(1), "counter",
+                                 open_timeout=2 * LONG_TIMEOUT)
+        wait_until(lambda: client.get_statistics()["calls_submitted"] > 0)
+        client.close()
+        with pytest.raises(crpc.Error, match="the Client is closed"):
+            future.result(LONG_TIMEOUT)
 
 
 def test_key_selects_the_same_shard_as_in_cpp() -> None:
