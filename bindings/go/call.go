@@ -2,7 +2,10 @@ package crpc
 
 // #include <crpc/crpc_c.h>
 //
-// // With a `void*` parameter, cgo would search the whole allocation of the request for Go pointers.
+// // getBytePointer explains these wrappers.
+// static crpc_error* set_metadata(crpc_call_options* options, const char* key, const char* value, size_t size) {
+//   return crpc_call_options_set_metadata(options, key, value, size);
+// }
 // static crpc_submission submit_call(crpc_session* session, uint64_t method, const char* request, size_t size,
 //                                    int64_t timeout_ns, const crpc_call_options* options, bool resolves,
 //                                    crpc_completion_queue* queue, uint64_t tag) {
@@ -60,7 +63,7 @@ type callSettings struct {
 func WithMetadata(key string, value []byte) CallOption {
 	return func(settings *callSettings) error {
 		return withCString(key, func(text *C.char) *C.crpc_error {
-			return C.crpc_call_options_set_metadata(settings.native, text, getBytePointer(value), C.size_t(len(value)))
+			return C.set_metadata(settings.native, text, getBytePointer(value), C.size_t(len(value)))
 		})
 	}
 }
@@ -147,9 +150,13 @@ func (session *Session) submitAndWait(ctx context.Context, method Method, reques
 	defer session.dispatcher.releaseCall(call)
 	defer session.keepAlive()
 
-	submission := C.submit_call(session.handle, C.uint64_t(method), (*C.char)(getBytePointer(request)),
+	if !session.group.lockIfOpen() {
+		return nil, makeRefusal(StatusClosed, errSessionClosed)
+	}
+	submission := C.submit_call(session.handle, C.uint64_t(method), getBytePointer(request),
 		C.size_t(len(request)), C.int64_t(timeout), settings.native, C.bool(settings.resolves),
 		session.dispatcher.queue, C.uint64_t(call.tag))
+	session.group.mutex.RUnlock()
 	if err := takeError(submission.error); err != nil {
 		return nil, makeRefusal(StatusResourceExhausted, err)
 	}
@@ -160,8 +167,9 @@ func (session *Session) submitAndWait(ctx context.Context, method Method, reques
 		case <-done:
 		}
 		// Only the completion tells the execution. If cancelling fails, that arrives by the deadline.
-		if ctx.Err() == context.Canceled {
+		if ctx.Err() == context.Canceled && session.group.lockIfOpen() {
 			C.crpc_error_destroy(C.crpc_session_cancel(session.handle, submission.call_id))
+			session.group.mutex.RUnlock()
 		}
 	}
 	return (<-call.done).getResult()

@@ -82,10 +82,14 @@ type Interceptor func(ctx context.Context, method Method, invoke Invoker) ([]byt
 
 // A Client has the sockets and network threads that its sessions share. A process usually needs one.
 type Client struct {
-	// Guards handle, which is nil after Close.
+	// Guards handle, which is nil after Close. Only Close takes it for writing.
 	mutex      sync.RWMutex
 	handle     *C.crpc_client
 	dispatcher *dispatcher
+	sessions   *sessionTable
+	closeOnce  sync.Once
+	// It is closed when Close begins.
+	isClosing chan struct{}
 }
 
 // NewClient opens the sockets and starts the threads.
@@ -124,18 +128,23 @@ func NewClient(credentials Credentials, options ClientOptions) (*Client, error) 
 		return nil, err
 	}
 	dispatcher.interceptor = options.Interceptor
-	return &Client{handle: handle, dispatcher: dispatcher}, nil
+	return &Client{handle: handle, dispatcher: dispatcher, isClosing: make(chan struct{}),
+		sessions: &sessionTable{groups: map[*sessionGroup]struct{}{}}}, nil
 }
 
-// Close ends every current and later call with StatusClosed, and releases the threads and sockets.
+// Close ends every current and later call with StatusClosed, and each opening with ErrClientClosed. It closes
+// the sessions, and releases the threads, sockets and memory.
 func (client *Client) Close() {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	if client.handle != nil {
+	client.closeOnce.Do(func() {
+		// These come before the lock, whose readers may be waiting for a DNS server.
+		close(client.isClosing)
+		client.sessions.closeGroups()
+		client.mutex.Lock()
+		defer client.mutex.Unlock()
 		C.crpc_client_destroy(client.handle)
 		client.handle = nil
 		client.dispatcher.stop()
-	}
+	})
 }
 
 // SetCredentials replaces the keys, as in a rotation. Calls continue on their connections.
@@ -179,7 +188,9 @@ func (client *Client) GetStatistic(name string) (uint64, error) {
 }
 
 func (client *Client) withHandle(function func(*C.crpc_client) error) error {
-	client.mutex.RLock()
+	if !client.mutex.TryRLock() {
+		return ErrClientClosed
+	}
 	defer client.mutex.RUnlock()
 	if client.handle == nil {
 		return ErrClientClosed

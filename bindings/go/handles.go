@@ -51,9 +51,11 @@ func withCString(text string, function func(*C.char) *C.crpc_error) error {
 	return takeError(function(nativeText))
 }
 
-func getBytePointer(bytes []byte) unsafe.Pointer {
+// getBytePointer returns no unsafe.Pointer, because cgo searches the whole allocation behind a `void*` argument
+// and panics if that has a Go pointer. A C function that takes bytes needs a wrapper with `const char*`.
+func getBytePointer(bytes []byte) *C.char {
 	if len(bytes) == 0 {
 		return nil
 	}
-	return unsafe.Pointer(&bytes[0])
+	return (*C.char)(unsafe.Pointer(&bytes[0]))
 }

@@ -5,9 +5,10 @@ import "C"
 
 import (
 	"errors"
-	"runtime"
 	"time"
 )
+
+var errSessionClosed = errors.New("the session or its client is closed")
 
 // SessionOptions has the options of a Session. A zero value selects the library's default.
 type SessionOptions struct {
@@ -28,9 +29,11 @@ type SessionOptions struct {
 
 // A Session makes unordered calls to one server or shard.
 type Session struct {
+	// It is valid while group is open.
 	handle *C.crpc_session
-	// The ownedHandle that frees handle.
-	owner      any
+	group  *sessionGroup
+	// Frees handle if the session becomes unreachable without Close.
+	owner      *ownedHandle[C.crpc_session]
 	dispatcher *dispatcher
 }
 
@@ -48,20 +51,22 @@ func (client *Client) openSession(options SessionOptions, open func(*C.crpc_clie
 	if options.ServiceName == "" && !options.IsUnnamed {
 		return nil, errors.New("crpc: a session needs the ServiceName of its server, or IsUnnamed to accept any server")
 	}
-	var handle *C.crpc_session
-	err := client.withSessionOptions(options, func(client *C.crpc_client, options *C.crpc_session_options) error {
-		return open(client, options, &handle)
+	var session *Session
+	err := client.withSessionOptions(options, func(nativeClient *C.crpc_client, options *C.crpc_session_options) error {
+		var handle *C.crpc_session
+		if err := open(nativeClient, options, &handle); err != nil {
+			return err
+		}
+		session = client.ownSession(handle, func() { C.crpc_session_destroy(handle) })
+		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return ownSession(handle, client.dispatcher), nil
+	return session, err
 }
 
-// Close ends every current and later call of the session with StatusClosed.
+// Close ends every current and later call of the session with StatusClosed, and frees its memory. A session
+// and those from its WithRetries close together.
 func (session *Session) Close() error {
-	defer session.keepAlive()
-	return takeError(C.crpc_session_close(session.handle))
+	return session.group.closeSessions()
 }
 
 // RetryOptions has the options of a retrying session. Every field must be set; docs/configuration.md has the defaults.
@@ -101,17 +106,27 @@ func (session *Session) WithRetries(options *RetryOptions, idempotentMethods ...
 	}
 	var handle *C.crpc_session
 	defer session.keepAlive()
+	session.group.mutex.Lock()
+	defer session.group.mutex.Unlock()
+	if len(session.group.destructors) == 0 {
+		return session, nil // It refuses every call.
+	}
 	if err := takeError(C.crpc_make_retrying_session(session.handle, native, &handle)); err != nil {
 		return nil, err
 	}
-	return ownSession(handle, session.dispatcher), nil
+	session.group.destructors[handle] = func() { C.crpc_session_destroy(handle) }
+	return makeSession(handle, session.group, session.dispatcher), nil
 }
 
-func ownSession(handle *C.crpc_session, dispatcher *dispatcher) *Session {
-	return &Session{handle, ownHandle(handle, func(handle *C.crpc_session) { C.crpc_session_destroy(handle) }), dispatcher}
+func (client *Client) ownSession(handle *C.crpc_session, destroy func()) *Session {
+	return makeSession(handle, client.sessions.addGroup(handle, destroy), client.dispatcher)
 }
 
-func (session *Session) keepAlive() { runtime.KeepAlive(session.owner) }
+func makeSession(handle *C.crpc_session, group *sessionGroup, dispatcher *dispatcher) *Session {
+	return &Session{handle, group, ownHandle(handle, group.freeSession), dispatcher}
+}
+
+func (session *Session) keepAlive() { session.owner.keepAlive() }
 
 func (client *Client) withSessionOptions(options SessionOptions, open func(*C.crpc_client, *C.crpc_session_options) error) error {
 	var native *C.crpc_session_options
