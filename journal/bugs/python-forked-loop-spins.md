@@ -1,8 +1,6 @@
 # Python: an inherited event loop uses a whole core in the child
 
-Now a limit that the manual states, with the test `test_documented_limit_result_of_the_parent_does_not_wake_an_inherited_loop`. The rest of this entry is from when it was open.
-
-**Found by** a model tester. The release has the same code.
+**Found by** a model tester.
 
 **Symptom.** A task awaited a call at `fork`, and the parent then waited for the child. The idle child used 1.99 s of CPU in 2 s.
 
@@ -17,5 +15,9 @@ Any other readable descriptor of the parent's loop has the same effect. Only a n
 
 A hang in the parent is worse than a spin in the child, so the change was undone.
 
-**Tests.** `test_known_issue_result_of_the_parent_does_not_wake_the_inherited_event_loop` is the expected failure.
-`test_awaited_call_finishes_while_each_iteration_of_its_loop_forks` fails with the attempt.
+**Fix.** The parent does nothing. After `fork`, the child gives each loop that has awaited a call a new epoll instance with the same descriptor number and registrations, and removes the
+parent's eventfd from it. That reads the private attribute `_selector` of asyncio's loops; a loop without it is left as it is. It costs the child one `epoll_ctl` for each registered descriptor.
+The application's own descriptors stay shared, and still wake both processes.
+
+**Tests.** `test_result_of_the_parent_does_not_wake_an_inherited_loop`, which was an expected failure.
+`test_awaited_call_finishes_while_each_iteration_of_its_loop_forks` fails with the undone attempt.
