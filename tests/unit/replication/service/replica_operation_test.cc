@@ -45,7 +45,8 @@ TEST_F(ReplicaOperationTest, OnlyReplicasAndOperatorsMayCallTheirMethods) {
     const Session caller = simulation.add_client({.credentials = key}).open_session(get_node(0));
     for (const MethodId method :
          {kConsensusMethod, MethodId{kConsensusMethod + 1}, MethodId{kConsensusMethod + 2},
-          MethodId{kConsensusMethod + 3}, kGetStatus.id, kTransferPrimary.id, kRecoverShard.id})
+          MethodId{kConsensusMethod + 3}, kGetStatus.id, kTransferPrimary.id, kRecoverShard.id,
+          kExecuteRecoveryPlan.id})
       EXPECT_THAT(call_method(caller, method), HasSubstr("permission_denied/not_executed"));
   }
   EXPECT_TRUE(
