@@ -11,6 +11,7 @@ one of them. The finalizer remains for a session that is dropped without `Close`
 
 The script now completes its 1,200,000 calls. It still has 471 MiB resident, which we attribute to Go garbage beside its heap of 512 MiB.
 
-**Cost.** Two atomic operations for each call.
+**Cost.** Two atomic operations for each call. Four alternating runs of `bench/go` on an overloaded host could not resolve them: 252,000 to
+329,000 calls/s before, and 229,000 to 354,000 after.
 
 **Tests.** `TestCloseFreesASessionWithoutAGarbageCollection`, and `TestEachObjectIsClosedAndDroppedUnderLoad` under the race detector.

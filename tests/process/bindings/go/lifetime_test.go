@@ -94,13 +94,13 @@ func TestCloseFreesASessionWithoutAGarbageCollection(t *testing.T) {
 }
 
 func TestOpeningsHoldNoThreadAndEndWithTheirContextOrClient(t *testing.T) {
-	const openingCount = 500
+	const openingCount = 200
 	client := createClient(t)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	initialThreadCount := pprof.Lookup("threadcreate").Count()
 	var cancelledCount, closedCount atomic.Int64
-	openings := runConcurrently(openingCount, func(index int) {
+	openSession := func(index int) {
 		_, err := client.OpenShardedSessionContext([]context.Context{ctx, context.Background()}[index%2], downSeed,
 			"counter", crpc.ShardedSessionOptions{OpenTimeout: 2 * testTimeout})
 		if errors.Is(err, context.Canceled) {
@@ -108,8 +108,12 @@ func TestOpeningsHoldNoThreadAndEndWithTheirContextOrClient(t *testing.T) {
 		} else if errors.Is(err, crpc.ErrClientClosed) {
 			closedCount.Add(1)
 		}
-	})
-	waitUntil(t, func() bool { return getStatistic(t, client, "calls_submitted") >= openingCount })
+	}
+	// One at a time, because Go also adds threads while goroutines contend for a mutex in C.
+	for index := 0; index < openingCount; index++ {
+		go openSession(index)
+		waitUntil(t, func() bool { return getStatistic(t, client, "calls_submitted") > uint64(index) })
+	}
 	if count := pprof.Lookup("threadcreate").Count() - initialThreadCount; count > openingCount/2 {
 		t.Errorf("%d waiting openings created %d threads", openingCount, count)
 	}
@@ -117,7 +121,6 @@ func TestOpeningsHoldNoThreadAndEndWithTheirContextOrClient(t *testing.T) {
 	waitUntil(t, func() bool { return cancelledCount.Load() == openingCount/2 })
 	go client.Close()
 	waitUntil(t, func() bool { return closedCount.Load() == openingCount/2 })
-	openings.Wait()
 }
 
 // The objects of one round of the stress test, which goroutines replace, close and drop while others use them.

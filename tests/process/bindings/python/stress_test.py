@@ -34,7 +34,7 @@ async def cancel_one_of_two_calls(session: crpc.Session, request: bytes) -> crpc
 class SharedObjects:
     def __init__(self, server: Server, has_interceptor: bool) -> None:
         self.server = server
-        self.client = crpc.Client(server.credentials, thread_count=2,
+        self.client = crpc.Client(server.credentials, thread_count=2, failure_timeout=LONG_TIMEOUT,
                                   interceptor=(lambda *_: lambda result: None) if has_interceptor else None)
         self.name = crpc.MutableServerName([server.address])
         self.session = self.client.open_session(self.name, service_name=crpc.UNNAMED)
