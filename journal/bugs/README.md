@@ -17,6 +17,59 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)
 - [A backup behind a slow path stayed behind, and two of them stopped their shard](entries-time-out-on-a-slow-path.md)
 - [The reconnections of a takeover keep slow replicas overloaded](reconnections-collapse-a-shard.md)
+- [Whether copies could start depended on the order of a clean stop](clean-stop-needs-recovery.md)
+- [A process with only a client's key joined a shard](client-key-joins-as-replica.md)
+- [A command that no replica can allocate stops the shard (open)](command-bad-alloc-stops-shard.md)
+- [One damaged record kept the replicas of every shard from starting](damaged-record-blocks-all-shards.md)
+- [Two replicas diverged unnoticed while the third was down](divergence-with-a-replica-down.md)
+- [A reworded error made replicas diverge](error-text-diverges-replicas.md)
+- [Running replicas ignored a change of the etcd CA file](etcd-ca-file-cached.md)
+- [An unanswered DNS lookup for one etcd member blocked takeovers for 16 s](etcd-dns-blocks-takeover.md)
+- [One etcd member that started a cluster of its own stopped all takeovers](etcd-foreign-member-stops-takeover.md)
+- [Health probes hid the restore of an etcd snapshot](etcd-restore-hidden-by-probes.md)
+- [The records of exited clients exhausted the replicas' memory](exited-clients-exhaust-replica-memory.md)
+- [A fast clock disabled the comparison of checksums](fast-clock-disables-divergence-check.md)
+- [A takeover never ended if its fetch exceeded `max_message_bytes`](fetch-exceeds-message-limit.md)
+- [A shard was `healthy` while a full etcd rejected every write](full-etcd-reported-healthy.md)
+- [A client never found a moved shard through the backups that it knew](idle-client-never-asks-listed-backups.md)
+- [A burst of large results exhausted the memory of all replicas](large-command-results-stop-all-replicas.md)
+- [A call ran twice when an upgrade made its method replicated](migrated-method-runs-twice.md)
+- [A directory that had lost its only segment passed for a new one](missing-log-starts-empty.md)
+- [Move tests failed on other seeds](move-tests-miss-the-joint-record.md)
+- [A new call of an idle client was `unknown` on a healthy shard](new-call-on-expired-connection-is-unknown.md)
+- [Entries from several threads overflow a saturated link](offloaded-entries-overflow-a-link.md)
+- [A canary's checkpoint stopped the shard at its next restart](older-release-gets-newer-snapshot.md)
+- [Opening a sharded session in a callback could stop the endpoint's thread for 10 s](opening-in-callback-sleeps.md)
+- [After a power loss without a journal, original directories counted as copies](power-loss-without-journal.md)
+- [A primary changed its members on a restored record](primary-acts-on-restored-record.md)
+- [A map field in a result stopped the backups](protobuf-map-result-stops-shard.md)
+- [One query stopped two replicas](query-bad-alloc-stops-shard.md)
+- [The time went back after a query](query-time-goes-back.md)
+- [Copies from the last 10 ms passed for the originals](recent-copy-undetected.md)
+- [A recovery adopted another cluster's directory](recover-adopts-foreign-cluster.md)
+- [A recovery executed calls that were reported as not executed](recover-applies-not-executed-calls.md)
+- [Status and recover missed a primary at a new address](recover-misses-moved-primary.md)
+- [A recovery overwrote a shard that had moved](recover-overwrites-moved-shard.md)
+- [A recovery undid the operator's replacements](recover-undoes-replace.md)
+- [A session that was opened after its seeds had changed wrote to two clusters](reopened-session-calls-former-cluster.md)
+- [Two recoveries of one backup had the same epoch](repeated-recovery-reuses-epoch.md)
+- [A failed write of the tool exited as if nothing had changed](replace-exit-codes.md)
+- [A result near 1 GiB overflowed the result of its resolution](resolution-overflows-result-header.md)
+- [Every second restore went unnoticed on a file system without birth times](restore-undetected-without-birth-time.md)
+- [A replica of a discarded history outranked the recovered shard](returning-replica-outranks-recovery.md)
+- [A shard started from a rolled-back record that another shard had seen replaced](rollback-seen-by-another-shard.md)
+- [A rollback dropped confirmed commands](rollback-skips-confirmed-commands.md)
+- [A sharded session moved to another cluster](session-switches-to-other-cluster.md)
+- [A store that was created anew could change the shard count](shard-count-changes-after-store-loss.md)
+- [Seeds kept an obsolete shard map after the recovery from a lost store](shard-map-frozen-after-store-loss.md)
+- [A sharded session repeated an application's `server_draining` refusal](sharded-session-hides-application-refusal.md)
+- [A replica on another cluster's directory never exited after SIGTERM](sigterm-hangs-on-foreign-directory.md)
+- [A replica with a stuck thread ignored SIGTERM and SIGQUIT](stuck-replica-outlives-liveness-probe.md)
+- [`submit_command` never called back on a replica that was not started](submit-command-never-calls-back.md)
+- [Every local user could read a replica's log under the supplied unit](systemd-data-world-readable.md)
+- [A candidate repeated its fetch until the link carried little else](takeover-fetch-retries-collapse.md)
+- [A takeover replaced a legal response by `response_too_large`](takeover-loses-response-near-limit.md)
+- [Two disks on old snapshots outvoted a replica that lagged](two-old-snapshots-undetected.md)
 
 ## Congestion, overload and loss
 
@@ -100,6 +153,8 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A blocked socket kept free memory from the others](socket-leases-free-memory.md)
 - [One response that could not be allocated blocked all later ones](unallocatable-response-blocks-others.md)
 - [Idle connections made a server with several threads refuse a method](windows-of-other-sockets-refuse-calls.md)
+- [One client's backlog filled the worker queue for all others](one-client-fills-the-worker-queue.md)
+- [One client's small calls took all of `max_server_memory_bytes`](small-calls-exhaust-server-memory.md)
 
 ## Keys and handshakes
 
@@ -141,6 +196,9 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [New sessions inherited a learned service name](searching-peer-keeps-name.md)
 - [Drops lasted for seconds after simultaneous handshakes](simultaneous-handshakes.md)
 - [A successor without an ack holds the entry of `max_connections`](unacked-successor-holds-entry.md)
+- [A call ran with the old identity if the keys changed in the resolution of a hung call](key-change-in-resolution-sends-old-identity.md)
+- [A 0.1.0 server looked like a wrong key unless its key came first](old-server-hidden-by-first-key.md)
+- [After two key changes, a retransmitted call ran with the identity from before both](second-key-change-runs-call-as-old-identity.md)
 
 ## Addresses, names and failover
 
@@ -186,6 +244,11 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Two routes to one server doubled a session's slots](two-addresses-double-the-slots.md)
 - [A connection that is diverted in both directions runs its calls on another server](two-way-diversion.md)
 - [Another shard at the address of a server without a service name](unnamed-server-at-old-address.md)
+- [A balanced session refused every call while its fast server was idle](balanced-session-waits-for-slowest-queue.md)
+- [One unanswered host name delayed the lookups of the others in its list](hung-lookup-delays-other-names.md)
+- [On an ordered session, an idempotent retry waited for a down server](idempotent-retry-waits-for-down-server.md)
+- [An idle balanced session kept calling a server that had left its host name](idle-balanced-session-ignores-dns.md)
+- [A list of one address crashed a client that had a session to that address](one-address-list-crashes-client.md)
 
 ## Blocked and slow threads
 
@@ -227,6 +290,9 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A stuck thread kept abandoned streams open](stuck-thread-keeps-streams.md)
 - [Queued calls starved a worker-pool stream](worker-stream-starved-by-calls.md)
 - [With more worker-pool streams than workers, healthy streams timed out](worker-streams-starve.md)
+- [`idle_timeout` ended a live stream while all workers were busy](busy-workers-expire-live-stream.md)
+- [A stream on an idempotent session reported applied messages as not executed](idempotent-session-stream-false-not-executed.md)
+- [`try_write` crashed during the destruction of its `Client`](stream-write-during-client-destruction-crashes.md)
 
 ## Messages, callbacks and the API
 
@@ -246,6 +312,10 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A typed blocking call that could not allocate its request never ran the endpoint](typed-blocking-call-never-polls.md)
 - [A typed call never finished if decoding its response threw](typed-callback-lost.md)
 - [`TypedResult<T>` did not compile before `Codec<T>` was declared](typed-result-needs-codec.md)
+- [Cancelling a retried call and then destroying a busy `Client` crashed](cancel-then-destroy-client-crashes.md)
+- [A forked child hung when it destroyed an inherited store](forked-child-hangs-on-store.md)
+- [An interceptor that moved its call and assigned it back crashed the server](interceptor-move-back-crashes-server.md)
+- [`Replica::drain` spun after `stop`](stop-during-drain-spins.md)
 
 ## The host process
 
@@ -279,6 +349,15 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [`crpc` aborted, or hid its exit code, when it could not write](tool-unwritable-output.md)
 - [A full socket inbox dropped datagrams without a counter](uncounted-inbox-drops.md)
 - [Partly open: queued calls outside the queue limits and metrics](uncounted-queued-calls.md)
+- [`crpc_session_call` truncated a method id to 16 bits](c-call-truncates-method-id.md)
+- [A client thread wrote to the descriptor of a destroyed completion queue](completion-queue-write-after-destroy.md)
+- [Go: `Client.Close` waited for the opening of a sharded session](go-close-waits-for-open.md)
+- [Go: a closed client kept its ring and a descriptor](go-closed-clients-keep-memory.md)
+- [Go: closed sessions exhausted their client](go-closed-sessions-exhaust-client.md)
+- [Go: a shard key or metadata value in a struct crashed the process](go-key-in-struct-panics.md)
+- [Go: each opening of a sharded session held a thread](go-open-holds-a-thread.md)
+- [Python: with an interceptor, Ctrl-C during the submission did not cancel the call](python-interceptor-interrupt-leaves-call.md)
+- [Opening a sharded session never reached a live seed behind seeds that were down](python-open-never-reaches-later-seeds.md)
 
 ## Ledger and load generator
 
@@ -396,6 +475,8 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Payments: an upgrade recorded two shard counts, so a debit never got its credit](payments-upgrade-records-two-shard-counts.md)
 - [Payments: an upgraded shard refused every call until shard 0 was upgraded](payments-upgraded-shard-refuses-reads.md)
 - [Payments: with a wildcard address, a standby on a backup became a second primary](payments-wildcard-owner.md)
+- [A transfer with an invalid amount ignored its idempotency key](invalid-amount-ignores-idempotency-key.md)
+- [After an accepted loss, a credit of the payments example can lack its debit (a limit)](payments-recovery-creates-money.md)
 
 ## Tests and simulation
 
