@@ -112,8 +112,8 @@ class Replica {
   void start_drain();
   /// True after start_drain once the other two replicas can serve without this one.
   bool can_be_spared() const;
-  /// Calls start_drain, waits for can_be_spared, and lets the calls of ordinary methods finish. Returns false
-  /// if `timeout` passes first. Call stop next. Blocking.
+  /// Calls start_drain, waits for can_be_spared, and runs Server::drain. Returns false if `timeout` passes
+  /// first, or if a plain session may lack an outcome. Call stop next. Blocking.
   bool drain(SaturatingDuration timeout);
   /// Ends the threads. To the other replicas this is a crash. A primary with a `data_directory` then waits up
   /// to 2 s for the store to record its last commit.

@@ -125,6 +125,8 @@ inline bool CallDispatcher::has_memory(MethodId method, const RegisteredMethod& 
                                                                             const CallParameters& parameters,
                                                                             std::size_t request_bytes,
                                                                             const PushFrame* push) {
+  if (get_connection().use < ConnectionUse::kApplication) [[unlikely]]
+    get_connection().use = is_control_method(method) ? ConnectionUse::kControl : ConnectionUse::kApplication;
   if (request_bytes > get_connection().channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
   if (connections_.is_draining() && !is_inspection_method(method) && !is_control_method(method))
     return RefusalReason::kDraining;

@@ -92,6 +92,11 @@ class HeldCalls {
 
   /// As get_acknowledged_sequence, for any connection. Returns zero if it has ended.
   virtual std::uint64_t find_acknowledged_sequence(std::uint64_t connection_id) = 0;
+  /// States that the client of a connection resolves its calls at another server, so that a drain waits for
+  /// it only while it sends packets. These two ignore a connection that has ended.
+  virtual void mark_resolvable(std::uint64_t connection_id) = 0;
+  /// Each further reply tells the client to move its new calls to another connection.
+  virtual void retire_connection(std::uint64_t connection_id) = 0;
   /// Applies to the calls that follow, until send_answers returns.
   void set_stage_times(const StageTimes& times) { stage_times_ = times; }
   /// Runs `respond` as the call's handler, which it may omit if the connection has ended. The ServerCall has

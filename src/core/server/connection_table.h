@@ -63,7 +63,7 @@ class ConnectionTable {
                                   const ClientHeader& header, std::uint64_t packet_number);
   /// True if the client should move its new calls to another connection.
   bool is_retiring(const ServerConnection& connection) const {
-    return is_draining_ || !connection.has_valid_key;
+    return is_draining_ || connection.is_retired || !connection.has_valid_key;
   }
 
   std::uint64_t get_incarnation() const { return incarnation_; }

@@ -54,14 +54,15 @@ class DrainMonitor {
       const ServerConnection& connection = *connections.find_connection(client.connection_id);
       const std::uint64_t packet_number = connection.channel.received_packets.get_highest();
       client.has_sent_packet |= client.packet_number != packet_number;
+      const bool may_need_outcome =
+          (client.has_sent_packet && connection.can_lose_outcomes()) || connection.has_unacknowledged_calls();
       // The wait for the ack of an outcome starts when its handler finishes.
       if (std::exchange(client.packet_number, packet_number) != packet_number ||
           connection.side_table.count_running_calls() > 0)
         client.activity_time = receive_horizon;
       const Duration silence = receive_horizon - client.activity_time;
       are_all_silent_ =
-          are_all_silent_ && silence >= kIdleSilence &&
-          (silence >= kBusySilence || (!client.has_sent_packet && !connection.has_unacknowledged_calls()));
+          are_all_silent_ && silence >= kIdleSilence && (silence >= kBusySilence || !may_need_outcome);
     }
     if (!are_all_silent_) return;
     std::erase_if(clients_, [&](const Client& client) {

@@ -64,6 +64,16 @@ std::uint64_t HeldCallQueue::find_acknowledged_sequence(std::uint64_t connection
   return advance_acknowledged_sequence(*connection, *connection->held_calls, UINT64_MAX);
 }
 
+void HeldCallQueue::mark_resolvable(std::uint64_t connection_id) {
+  if (ServerConnection* const connection = connections_.find_connection(connection_id))
+    connection->use = ConnectionUse::kResolvable;
+}
+
+void HeldCallQueue::retire_connection(std::uint64_t connection_id) {
+  if (ServerConnection* const connection = connections_.find_connection(connection_id))
+    connection->is_retired = true;
+}
+
 [[gnu::always_inline]] inline HeldCallId HeldCallQueue::hold_inline_call() {
   ServerConnection& connection = *replies_.get_connection();
   const TimePoint now = admission_.get_time();

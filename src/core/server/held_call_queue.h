@@ -34,6 +34,8 @@ class HeldCallQueue final : public HeldCalls {
   void restore_call(ServerCall& call) override;
   std::uint64_t get_acknowledged_sequence() override;
   std::uint64_t find_acknowledged_sequence(std::uint64_t connection_id) override;
+  void mark_resolvable(std::uint64_t connection_id) override;
+  void retire_connection(std::uint64_t connection_id) override;
   HeldCallId hold_call(ServerCall& call) override;
   void answer_call(HeldCallId id, const Handler& respond) override;
   void abort_call(HeldCallId id) override;

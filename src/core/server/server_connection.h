@@ -36,12 +36,25 @@ struct HeldCallState {
   bool is_close_final = false;
 };
 
+/// What a connection has been used for. It takes the highest value that applies.
+enum class ConnectionUse : std::uint8_t {
+  kNone,
+  kControl,      ///< Only control methods, whose callers repeat a call that has no outcome.
+  kApplication,  ///< Other methods.
+  kResolvable,   ///< Its client asks another server for the outcomes that it lacks.
+};
+
 /// All that the server knows about one client. It has no state per session.
 struct ServerConnection : ListHook<ExpiryTag> {
   explicit ServerConnection(std::uint64_t connection_id) : id(connection_id) {}
   std::uint64_t get_id() const { return id; }
-  /// True if the client may still need the outcome of a call. It reads the whole window.
-  bool has_unacknowledged_calls() const { return !side_table.empty() || !window.is_empty(); }
+  bool can_lose_outcomes() const {
+    return use != ConnectionUse::kControl && use != ConnectionUse::kResolvable;
+  }
+  /// True if the client may still need the outcome of a call from this server. It reads the whole window.
+  bool has_unacknowledged_calls() const {
+    return can_lose_outcomes() && (!side_table.empty() || !window.is_empty());
+  }
   /// Returns about what the connection holds of max_server_memory_bytes, apart from large messages.
   std::size_t count_small_bytes() const {
     return window.get_retained_bytes() + side_table.count_small_bytes();
@@ -58,6 +71,9 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// Of the latest ClientHeader.
   std::uint8_t backlogged_rate = 0;
   bool is_confirmed = false;
+  ConnectionUse use = ConnectionUse::kNone;
+  /// See HeldCalls::retire_connection.
+  bool is_retired = false;
   /// The server still has a key that the client has proven. Otherwise it refuses new calls.
   bool has_valid_key = true;
   /// That packet pushed or pulled a byte range.

@@ -48,6 +48,14 @@ ShardLocator::Replica& ShardLocator::get_replica(const Address& address) {
   return replica;
 }
 
+ShardLocator::Replica* ShardLocator::find_replica(const Address& address) {
+  try {
+    return &get_replica(address);
+  } catch (const Error&) {
+    return nullptr;
+  }
+}
+
 void ShardLocator::set_connecting(bool is_connecting) {
   if (std::exchange(is_connecting_, is_connecting) != is_connecting)
     *directory_->connecting_count += is_connecting ? 1 : -1;
@@ -87,24 +95,24 @@ void ShardLocator::refresh_location() {
   const ShardMapRequest request{
       .service = directory_->service, .shard_index = shard_index_, .claims = list_claims(connection_ids)};
   for (const Address& address : location_->replicas) {
-    if (address == location_->primary) continue;
-    send_request(get_replica(address).session, request,
-                 [address, connection_ids](ShardLocator& self, const CallResult& result) {
-                   if (const auto map = decode_client_message<ShardMap>(result.response());
-                       map && map->findings)
-                     self.witness_.apply_progress(connection_ids, *map->findings);
-                   self.handle_response(address, result, false);
-                   if (!result.is_ok()) self.ask_replica(self.location_->primary, 0, false);
-                 });
+    const Replica* const replica = address != location_->primary ? find_replica(address) : nullptr;
+    if (replica == nullptr) continue;
+    send_request(
+        replica->session, request, [address, connection_ids](ShardLocator& self, const CallResult& result) {
+          if (const auto map = decode_client_message<ShardMap>(result.response()); map && map->findings)
+            self.witness_.apply_progress(connection_ids, *map->findings);
+          self.handle_response(address, result, false);
+          if (!result.is_ok()) self.ask_replica(self.location_->primary, 0, false);
+        });
   }
 }
 
 void ShardLocator::ask_replica(const Address& address, std::uint32_t max_wait_ms, bool is_primary_silent) {
-  Replica& replica = get_replica(address);
+  Replica* const replica = find_replica(address);
   const TimePoint now = loop_.get_time();
-  if (now < replica.request_time) return;
-  replica.request_time = TimePoint::max();
-  send_request(replica.session,
+  if (replica == nullptr || now < replica->request_time) return;
+  replica->request_time = TimePoint::max();
+  send_request(replica->session,
                {directory_->service, shard_index_, location_->epoch, max_wait_ms, is_primary_silent,
                 get_expected_cluster_id()},
                [address, now, known_epoch = location_->epoch](ShardLocator& self, const CallResult& result) {
@@ -198,7 +206,7 @@ std::vector<CommitClaim> ShardLocator::list_claims(RollbackWitness::ConnectionId
 }
 
 void ShardLocator::present_claims(const Address& primary) {
-  if (loop_.get_time() < claim_time_) return;
+  if (loop_.get_time() < claim_time_ || find_replica(primary) == nullptr) return;
   claim_time_ = loop_.get_time() + kClaimInterval;
   RollbackWitness::ConnectionIds connection_ids;
   const Buffer request =

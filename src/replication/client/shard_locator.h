@@ -68,7 +68,10 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
 
   ClusterView& get_cluster() const { return *directory_->cluster; }
   Session open_session(const Address& address, const ServiceName& service_name) const;
+  /// If the endpoint cannot send to the IP version of `address`, the first throws Error and the second
+  /// returns null.
   Replica& get_replica(const Address& address);
+  Replica* find_replica(const Address& address);
   void ask_other_replicas();
   void ask_replica(const Address& address, std::uint32_t max_wait_ms, bool is_primary_silent);
   void send_request(const Session& session, const ShardMapRequest& request,

@@ -5,10 +5,6 @@
 
 namespace crpc::replication::detail {
 
-/// A primary that is inside one use of the state machine for longer than this many election timeouts has
-/// hung.
-inline constexpr int kMaxBusyTimeouts = 100;
-
 /// Keeps a backup from deposing a primary whose log thread is only running a long operation. The client would
 /// repeat a long query on each new primary. So before its election timeout, the backup asks the primary's
 /// endpoint threads, whose answer counts as a heartbeat.

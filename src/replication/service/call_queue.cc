@@ -50,7 +50,9 @@ CallQueue::CallQueue(crpc::detail::HeldCalls& socket, const CallQueueContext& co
     : socket_(socket),
       context_(context),
       max_input_bytes_(compute_max_input_bytes(context.max_message_bytes)),
-      ring_(socket.get_signal()) {}
+      ring_(socket.get_signal()) {
+  context.serving.add_socket(socket.get_signal());
+}
 
 inline bool CallQueue::admit_call(ServerCall& call, std::uint64_t max_batches) {
   if (context_.serving.get_period() == kNotServing) [[unlikely]] {
@@ -318,6 +320,35 @@ void CallQueue::send_answers() {
   if (const std::uint64_t round = context_.serving.get_acknowledgement_round();
       std::exchange(acknowledgement_round_, round) != round) [[unlikely]]
     log_acknowledgements();
+  if (const std::byte* const input = context_.serving.get_hung_query()) [[unlikely]]
+    refuse_hung_query(input);
+  if (const ServingPeriod period = context_.serving.get_period(); period > checked_period_) [[unlikely]]
+    retire_outdated_connections(period);
+  answer_batches();
+}
+
+void CallQueue::refuse_hung_query(const std::byte* input) {
+  for (const auto& batch : submitted_batches_) {
+    for (QueuedCall& call : batch->calls) {
+      if (call.kind != CallKind::kQuery || batch->queries.data() + call.input_offset != input) continue;
+      call.kind = CallKind::kRefusedQuery;
+      return socket_.answer_call(call.id, [](ServerCall hung_call) {
+        hung_call.refuse(fmt::format("run_query has not returned within {} election timeouts",
+                                     WorkMonitor::kMaxBusyTimeouts),
+                         Status::kHandlerError);
+      });
+    }
+  }
+}
+
+void CallQueue::retire_outdated_connections(ServingPeriod period) {
+  checked_period_ = period;
+  for (const auto& [connection_id, binding] : bindings_) {
+    if (binding.period < period) socket_.retire_connection(connection_id);
+  }
+}
+
+void CallQueue::answer_batches() {
   if (submitted_batches_.empty()) return;
   submitted_batches_.front()->prefetch_shared_lines();
   while (ring_.reclaim_batch()) {
@@ -339,9 +370,9 @@ void CallQueue::answer_batch(const SocketBatch& batch) {
   FieldReader record_results(batch.results.get_view());
   FieldReader query_results(batch.results.get_view().subspan(batch.query_offset));
   for (const QueuedCall& call : batch.calls) {
-    if (call.kind >= CallKind::kExpire) [[unlikely]] {
-      if (call.kind == CallKind::kExpire && batch.outcome == BatchOutcome::kApplied)
-        read_result(record_results);
+    if (call.kind >= CallKind::kRefusedQuery) [[unlikely]] {
+      if (call.kind != CallKind::kAcknowledge && batch.outcome == BatchOutcome::kApplied)
+        read_result(call.kind == CallKind::kExpire ? record_results : query_results);
       continue;
     }
     current_call_ = &call;
@@ -387,6 +418,8 @@ void CallQueue::bind_connection(ServerCall& call) {
   cached_connection_id_.reset();
   const Binding binding{handle, current_batch_->period};
   if (!bindings_.try_emplace(current_call_->connection_id, binding).second) return refuse_second_open(call);
+  socket_.mark_resolvable(current_call_->connection_id);
+  if (binding.period < checked_period_) socket_.retire_connection(current_call_->connection_id);
   OpenResponse response{.handle = handle,
                         .epoch = current_batch_->epoch,
                         .cluster_id = context_.serving.get_history().cluster_id,

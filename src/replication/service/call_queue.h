@@ -47,7 +47,7 @@ class CallQueue final : public crpc::detail::CallHolder {
   void handle_connection_end(std::uint64_t connection_id, bool is_final) override;
 
  private:
-  /// The last two stand for a record without a call.
+  /// The last three stand for a query or a record without a call.
   enum class CallKind : std::uint8_t {
     kCommand,
     kQuery,
@@ -55,6 +55,7 @@ class CallQueue final : public crpc::detail::CallHolder {
     kResolve,
     kFetch,
     kRelease,
+    kRefusedQuery,
     kExpire,
     kAcknowledge
   };
@@ -124,6 +125,11 @@ class CallQueue final : public crpc::detail::CallHolder {
   /// Withdraws the last submitted batch from the ring, if the calls of the open one fit into it.
   bool try_withdraw_batch();
 
+  void answer_batches();
+  /// Its client would otherwise repeat it, and so stop the next primary too.
+  void refuse_hung_query(const std::byte* input);
+  /// The handles of earlier periods expire, which a client of only ordinary methods would not notice.
+  void retire_outdated_connections(ServingPeriod period);
   void answer_batch(const SocketBatch& batch);
   void answer_current_call(ServerCall& call);
   void bind_connection(ServerCall& call);
@@ -144,6 +150,8 @@ class CallQueue final : public crpc::detail::CallHolder {
   std::optional<std::uint64_t> cached_connection_id_;
   Binding cached_binding_;
   std::uint64_t acknowledgement_round_ = 0;
+  /// That of the latest retire_outdated_connections.
+  ServingPeriod checked_period_ = kNotServing;
 
   /// The arguments of `answer_handler_`, which is built once.
   const SocketBatch* current_batch_ = nullptr;

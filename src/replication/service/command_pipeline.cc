@@ -27,6 +27,10 @@ constexpr Duration kMaxQueryTimeLag = std::chrono::milliseconds(1);
 /// With more completion records, the acknowledgements of idle connections are logged at this interval.
 constexpr std::size_t kMaxIdleRecordBytes = std::size_t{16} << 20;
 constexpr Duration kAcknowledgementInterval = std::chrono::milliseconds(100);
+/// The log has this many unapplied commands of the replica itself, or more if they take at most that long.
+/// The clients' calls wait behind them.
+constexpr std::size_t kMinLocalWindow = 64;
+constexpr Duration kMaxLocalBacklog = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -48,6 +52,7 @@ bool CommandPipeline::begin_period() {
   do_queries_read_time_ = false;
   serving_.set_history({consensus_.get_cluster_id(), epoch_});
   serving_.set_period(period_);
+  serving_.wake_sockets();
   return true;
 }
 
@@ -98,6 +103,14 @@ TimePoint CommandPipeline::get_gather_time() const {
   return groups_.empty() ? idle_gather_time_ : busy_gather_time_;
 }
 
+// Each finished command of a burst widens the window, because their cost is unknown at first.
+bool CommandPipeline::can_take_local_batch() const {
+  if (taken_local_count_ == local_batches_.size()) return false;
+  return taken_local_count_ < kMinLocalWindow ||
+         (taken_local_count_ < kMinLocalWindow + finished_local_count_ &&
+          speed_.estimate_time(taken_local_count_) < kMaxLocalBacklog);
+}
+
 CommandPipeline::GroupSize CommandPipeline::take_batches() {
   gather_signal_.clear_signal();
   for (const BatchRing* ring : rings_) ring->prefetch_slot();
@@ -106,11 +119,20 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
   const auto is_full = [&] {
     return size.is_full = size.record_bytes >= kFullEntryBytes || size.call_count >= full_call_count;
   };
-  for (; taken_local_count_ < local_batches_.size() && !is_full(); ++taken_local_count_) {
-    taken_batches_.push_back({&local_batches_[taken_local_count_], nullptr});
-    size.record_bytes += taken_batches_.back().batch->records.size();
-    ++size.call_count;
-    ++size.exchange_count;
+  const auto take_local_batches = [&] {
+    for (; can_take_local_batch() && !is_full(); ++taken_local_count_) {
+      taken_batches_.push_back({&local_batches_[taken_local_count_], nullptr});
+      size.record_bytes += taken_batches_.back().batch->records.size();
+      ++size.call_count;
+      ++size.exchange_count;
+    }
+  };
+  are_local_batches_first_ = !are_local_batches_first_;
+  if (are_local_batches_first_) take_local_batches();
+  // The ring whose turn it is would lose that turn below.
+  if (size.is_full) {
+    gather_signal_.raise_signal();
+    return size;
   }
   for (std::size_t ring_count = 0; ring_count < rings_.size(); ++ring_count) {
     BatchRing& ring = *rings_[next_ring_index_];
@@ -130,6 +152,7 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
       crpc::detail::prefetch_for_write(&slot->batch->results, 1);
     }
   }
+  take_local_batches();
   return size;
 }
 
@@ -257,8 +280,8 @@ void CommandPipeline::finish_group(ByteView records) {
     state_.apply_records(fields.read_bytes(batch.records.size()), results_);
     batch.query_offset = results_.size();
     batch.stage_times = {group.gather_time, time_};
-    if (state_.run_queries(batch.queries.get_view(), query_time_, results_) && is_time_outdated)
-        [[unlikely]] {
+    if (state_.run_queries(batch.queries.get_view(), query_time_, results_, serving_.get_latest_query()) &&
+        is_time_outdated) [[unlikely]] {
       results_.clear(kMaxRetainedResultBytes);
       if (BatchRing* ring = taken_batches_.front().ring) ring->return_batches();
       return wait_for_logged_time();
@@ -303,6 +326,7 @@ void CommandPipeline::finish_oldest_batch(BatchOutcome outcome, std::size_t rema
   const LocalBatch local_batch = std::move(local_batches_.front());
   local_batches_.pop_front();
   --taken_local_count_;
+  finished_local_count_ = local_batches_.empty() ? 0 : finished_local_count_ + 1;
   if (local_batch.callback) local_batch.callback(local_batch);
 }
 

@@ -92,9 +92,8 @@ class CommandPipeline {
     bool is_full = false;
   };
 
-  bool has_waiting_batches() const {
-    return gather_signal_.is_raised() || local_batches_.size() > taken_local_count_;
-  }
+  bool has_waiting_batches() const { return gather_signal_.is_raised() || can_take_local_batch(); }
+  bool can_take_local_batch() const;
   /// Returns how long a new entry would wait for the earlier ones to reach the backups.
   Duration estimate_send_time(TimePoint now) const;
   /// Moves waiting batches to `taken_batches_` until they fill an entry.
@@ -128,6 +127,10 @@ class CommandPipeline {
   std::size_t next_ring_index_ = 0;
   std::deque<LocalBatch> local_batches_;
   std::size_t taken_local_count_ = 0;
+  /// Since `local_batches_` was last empty.
+  std::size_t finished_local_count_ = 0;
+  /// It alternates, so that neither they nor the rings can fill every entry.
+  bool are_local_batches_first_ = false;
   std::deque<TakenBatch> taken_batches_;
   std::deque<Group> groups_;
   /// Of `groups_`.

@@ -124,14 +124,17 @@ AppliedRun OperationRunner::apply_commands(ByteView operations, const RunRules& 
   return run;
 }
 
-bool OperationRunner::run_queries(ByteView operations, LogTime time, ByteBuffer& results) {
+bool OperationRunner::run_queries(ByteView operations, LogTime time, ByteBuffer& results,
+                                  std::atomic<const std::byte*>& latest_input) {
   operation_.output_ = &results;
   operation_.time_ = time;
   operation_.max_result_bytes_ = ResultHeader::kMaxPayloadBytes;
   operation_.was_time_read_ = false;
   std::uint64_t query_count = 0;
-  for (OperationReader reader(operations); reader.read_operation(); ++query_count)
+  for (OperationReader reader(operations); reader.read_operation(); ++query_count) {
+    latest_input.store(reader.input.data(), std::memory_order_relaxed);
     run_operation<false>(reader);
+  }
   statistics_.queries_run += query_count;
   return operation_.was_time_read_;
 }

@@ -50,7 +50,8 @@ class OperationRunner {
   AppliedRun apply_commands(ByteView operations, const RunRules& rules, ByteBuffer& results,
                             ResultChecksum& checksum);
   /// Returns true if one of them has read `time`.
-  bool run_queries(ByteView operations, LogTime time, ByteBuffer& results);
+  bool run_queries(ByteView operations, LogTime time, ByteBuffer& results,
+                   std::atomic<const std::byte*>& latest_input);
   void prefetch_operations(ByteView operations) const;
 
  private:

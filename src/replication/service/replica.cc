@@ -17,8 +17,6 @@ namespace {
 using detail::ByteBuffer;
 
 constexpr Duration kSpareCheckInterval = std::chrono::milliseconds(1);
-/// How long a drain lets clients fetch the last answers of ordinary methods.
-constexpr Duration kLastAnswerGracePeriod = std::chrono::milliseconds(50);
 
 const ReplicaOptions& validate_replica_options(const ReplicaOptions& options) {
   using crpc::detail::check_option_range;
@@ -245,16 +243,7 @@ bool Replica::drain(SaturatingDuration timeout) {
     state_->host.sleep_for(kSpareCheckInterval);
   }
   state_->mailbox->post_task([state = state_.get()] { state->log_thread->stop_waiting_requests(); });
-  // Clients leave the connections of a deposed primary without closing them, and so does a replica that has
-  // crashed. Server::drain would wait for those, and then report a loss that a resolution prevents.
-  for (bool is_idle = false;;) {
-    if (get_server().drain(std::clamp(get_remaining_time(), Duration::zero(), kLastAnswerGracePeriod)))
-      return true;
-    // A stopped server takes no task. Its drain fails at once, and its statistics no longer change.
-    if (!get_server().post_task(0, [](Endpoint&) {})) return false;
-    const bool was_idle = std::exchange(is_idle, get_server().get_statistics().deferred_calls == 0);
-    if ((is_idle && was_idle) || get_remaining_time() <= Duration::zero()) return is_idle;
-  }
+  return get_server().drain(std::max(get_remaining_time(), Duration::zero()));
 }
 
 void Replica::stop() {

@@ -81,10 +81,11 @@ void ReplicatedState::apply_records_without_results(ByteView records, ByteBuffer
   }
 }
 
-bool ReplicatedState::run_queries(ByteView operations, LogTime time, ByteBuffer& results) {
+bool ReplicatedState::run_queries(ByteView operations, LogTime time, ByteBuffer& results,
+                                  std::atomic<const std::byte*>& latest_input) {
   const std::size_t offset = results.size();
   try {
-    return runner_.run_queries(operations, std::max(time, time_), results);
+    return runner_.run_queries(operations, std::max(time, time_), results, latest_input);
   } catch (const std::bad_alloc&) {  // Earlier results have left no memory for a header or an error message.
     results.truncate(offset);
     reject_operations(operations, 0, "the primary has no memory for the results of the queries", results);

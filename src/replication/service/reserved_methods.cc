@@ -116,8 +116,8 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
   endpoint.register_method(kGetLogPortMethod, report_log_port, {.name = "replication.GetLogPort"});
   const auto report_activity = [this, &endpoint](ServerCall call) {
     if (!authorize_call(call)) return;
-    const bool is_busy = log_thread_.get_serving_state().is_primary_busy(
-        endpoint.get_time(), kMaxBusyTimeouts * options_.election_timeout);
+    const bool is_busy =
+        log_thread_.get_serving_state().check_primary_busy(endpoint.get_time(), options_.election_timeout);
     call.respond(as_bytes(is_busy ? "1" : ""));
   };
   endpoint.register_method(kIsPrimaryBusyMethod, report_activity, {.name = "replication.IsPrimaryBusy"});

@@ -3,8 +3,10 @@
 #include <atomic>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "replication/service/call_batch.h"
+#include "replication/service/work_monitor.h"
 #include "replication/wire/client_methods.h"
 
 namespace crpc::replication::detail {
@@ -52,17 +54,29 @@ class ServingState {
   std::uint64_t get_acknowledgement_round() const { return acknowledgement_round_.load(); }
   void start_acknowledgement_round() { ++acknowledgement_round_; }
 
-  /// These two enclose the log thread's runs of application code.
   void begin_work(TimePoint now) {
-    work_start_time_.store(now, std::memory_order_relaxed);
-    work_end_time_.store(TimePoint::max(), std::memory_order_release);
+    if (get_hung_query() != nullptr) hung_query_.store(nullptr, std::memory_order_relaxed);
+    work_.begin_work(now);
   }
-  void end_work(TimePoint now) { work_end_time_.store(now, std::memory_order_relaxed); }
-  /// True if the replica serves, and its log thread has been in application code for less than
-  /// `max_duration`.
-  bool is_primary_busy(TimePoint now, Duration max_duration) const {
-    return get_period() != kNotServing && now < work_end_time_.load(std::memory_order_acquire) &&
-           now - work_start_time_.load(std::memory_order_relaxed) < max_duration;
+  void end_work(TimePoint now) { work_.end_work(now); }
+  std::atomic<const std::byte*>& get_latest_query() { return work_.get_latest_query(); }
+  /// True if the replica serves, and its log thread is in application code that has not hung. Makes the
+  /// sockets refuse a query that has.
+  bool check_primary_busy(TimePoint now, Duration election_timeout) {
+    if (get_period() == kNotServing) return false;
+    const auto [is_busy, hung_query] = work_.check_work(now, election_timeout);
+    if (hung_query != nullptr && hung_query_.exchange(hung_query) != hung_query) wake_sockets();
+    return is_busy;
+  }
+  /// Returns the address of its input, or null.
+  const std::byte* get_hung_query() const { return hung_query_.load(std::memory_order_relaxed); }
+
+  /// Before the threads start.
+  void add_socket(std::shared_ptr<crpc::detail::AnswerSignal> signal) {
+    signals_.push_back(std::move(signal));
+  }
+  void wake_sockets() const {
+    for (const auto& signal : signals_) signal->raise_signal();
   }
 
   /// Counts a connection that has sent a call, unless its `counted_round` shows that it is included.
@@ -103,8 +117,9 @@ class ServingState {
   std::atomic<std::size_t> full_batch_call_count_{kMaxBatchCallCount};
   std::atomic<std::uint64_t> round_{1};
   std::atomic<std::uint64_t> acknowledgement_round_{0};
-  alignas(64) std::atomic<TimePoint> work_start_time_{};
-  std::atomic<TimePoint> work_end_time_{};
+  std::atomic<const std::byte*> hung_query_{nullptr};
+  WorkMonitor work_;
+  std::vector<std::shared_ptr<crpc::detail::AnswerSignal>> signals_;
   alignas(64) std::atomic<std::uint64_t> active_connection_count_{0};
   mutable std::mutex mutex_;
   History history_;

@@ -219,6 +219,30 @@ TEST_F(LongOperationTest, APrimaryHandsOverAlthoughItsBackupsNeverCatchUp) {
   EXPECT_GT(get_replica(1).get_status().epoch, 1);
 }
 
+TEST_F(LongOperationTest, ClientsShareTheLogWithABurstOfTheReplicasOwnCommands) {
+  constexpr int kCommandCount = 15'000;
+  configure_replica = [this](ListReplica& application) {
+    application.machine.command_hook = [this](Operation&) {
+      consume_log_thread_time(200us);
+      return false;
+    };
+  };
+  start_shard();
+  EXPECT_EQ(append_item("0"), "1");
+  const auto success_count = std::make_shared<int>();
+  for (int count = 0; count < kCommandCount; ++count) {
+    get_replica(0).submit_command(kAppendMethod, as_bytes("1"), [success_count](const CallResult& result) {
+      *success_count += result.is_ok();
+    });
+  }
+  for (int count = 0; count < 10; ++count) {
+    simulation.run_for(100ms);
+    EXPECT_THAT(append_item("0"), ::testing::Not(HasSubstr("/")));
+  }
+  EXPECT_LT(*success_count, kCommandCount);
+  EXPECT_TRUE(simulation.run_until([&] { return *success_count == kCommandCount; }));
+}
+
 TEST_F(LongOperationTest, AHungPrimaryIsReplaced) {
   start_shard();
   start_call(open_plain_session(0), kListMethod, "60000");

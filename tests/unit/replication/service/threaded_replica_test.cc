@@ -5,6 +5,7 @@
 #include <latch>
 #include <thread>
 
+#include "replication/service/peer_sessions.h"
 #include "unit/replication/service/shard_fixture.h"
 
 namespace crpc::replication::test {
@@ -236,6 +237,65 @@ TEST_F(ThreadedReplicaTest, CommandOfAReplicaThatNeverStartsIsRefused) {
     executions.push_back(result.execution);
   });
   EXPECT_THAT(executions, ::testing::ElementsAre(Execution::kNotExecuted));
+}
+
+TEST_F(ThreadedReplicaTest, AClientFollowsATakeoverAlthoughItCannotSendToOneReplica) {
+  for (std::size_t index = 0; index < kReplicaCount; ++index) start_replica(index);
+  for (std::size_t index = 0; index < kReplicaCount; ++index) wait_until_ready(index);
+  // Nothing starts at the new address, so the third replica stays a member.
+  const Address ipv6_address = Address::resolve("[::1]:7");
+  replace_replica(*store_, "list", addresses_[2], ipv6_address);
+  for (const auto deadline = std::chrono::steady_clock::now() + 60s;
+       std::ranges::any_of(replicas_, [&](const auto& application) {
+         const std::optional<ShardRecord> record = application->replica.get_status().record;
+         return !record || std::ranges::count(record->addresses, ipv6_address) == 0;
+       });) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(1ms);
+  }
+  Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = key_, .service_name = "client"});
+  const Session session =
+      ShardedSession(endpoint, ServerName({addresses_.begin(), addresses_.end()}), "list", {.shard_count = 1})
+          .get_shard(0);
+  const CallOptions options{.timeout = 30s};
+  EXPECT_EQ(describe_result(session.call_blocking(kAppendMethod, as_bytes("a"), options)), "1");
+  replicas_[replicas_[0]->replica.get_status().role == ReplicaRole::kPrimary ? 0 : 1].reset();
+  EXPECT_EQ(describe_result(session.call_blocking(kAppendMethod, as_bytes("b"), options)), "2");
+}
+
+// A simulated operation returns at once, however much time it consumes.
+TEST_F(ThreadedReplicaTest, AHungQueryFailsInsteadOfRunningAtTheNextPrimary) {
+  const auto release = std::make_shared<std::latch>(1);
+  for (std::size_t index = 0; index < kReplicaCount; ++index) {
+    ReplicaOptions options = make_options(index);
+    options.election_timeout = 25ms;
+    replicas_[index] = std::make_unique<ListReplica>(options);
+    replicas_[index]->machine.query_hook = [release](Operation& query) {
+      if (as_text(query.get_input()) == "hang") release->wait();
+      return false;
+    };
+    replicas_[index]->replica.start();
+  }
+  std::promise<std::string> outcome;
+  Client client({.credentials = key_});
+  const Session session =
+      ShardedSession(client, ServerName({addresses_.begin(), addresses_.end()}), "list").get_shard(0);
+  const CallOptions options{.timeout = 30s};
+  EXPECT_EQ(describe_result(session.call_blocking(kAppendMethod, as_bytes("a"), options)), "1");
+  session.call(kListMethod, as_bytes("hang"), options,
+               [&](const CallResult& result) { outcome.set_value(describe_result(result)); });
+  // On a loaded host the backups may stop probing, and take over early.
+  std::vector<Session> probes;
+  for (const Address& address : addresses_)
+    probes.push_back(client.open_session(address, {.service_name = make_shard_service_name("list", 0, 1)}));
+  std::future<std::string> future = outcome.get_future();
+  while (future.wait_for(10ms) != std::future_status::ready) {
+    for (const Session& probe : probes)
+      probe.call(detail::kIsPrimaryBusyMethod, ByteView(), {}, [](const CallResult&) {});
+  }
+  release->count_down();
+  EXPECT_THAT(future.get(), HasSubstr("handler_error/not_executed: run_query has not returned"));
+  EXPECT_EQ(describe_result(session.call_blocking(kListMethod, ByteView(), options)), "a");
 }
 
 TEST_F(ThreadedReplicaTest, MembersWorkBeforeStartAndAfterStop) {
