@@ -45,7 +45,7 @@ struct ReplicaStatus {
   bool is_ready = false;
   /// It is the primary, and accepts calls.
   bool is_serving = false;
-  /// It is serving, and all three replicas are current members.
+  /// It is serving, all three replicas are current members, and the backups reach each other.
   bool is_healthy = false;
   /// Why the shard refuses calls, or why this replica has failed. Otherwise empty.
   std::string reason;

@@ -52,8 +52,11 @@ void Departures::handle_tick() {
     successor_id_ = 0;
   const bool is_removed = !membership_.is_member(process_.self.id) &&
                           std::ranges::count(membership_.get_record().addresses, process_.self.address) == 0;
+  // This process serves until its successor's swap lands, so an outage of the whole store costs nothing.
+  const bool lacks_store =
+      membership_.get_store_wait_time() > kMaxSlowTimeouts * process_.options.election_timeout;
   const bool should_hand_over =
-      detect_slowness() || is_removed || process_.leave_state != LeaveState::kStaying;
+      detect_slowness() || lacks_store || is_removed || process_.leave_state != LeaveState::kStaying;
   if (should_hand_over && successor_id_ == 0) request_handover({});
   if (!membership_.is_member(leaver_id_)) choose_leaver();
 }

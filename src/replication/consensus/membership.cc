@@ -35,8 +35,14 @@ void Membership::handle_tick() {
     phase_ = Phase::kStable;
     abandoned_index_ = required_index;
   }
+  const bool is_settled = phase_ == Phase::kStable && !choose_change();
+  if (is_settled || records_.get_error().empty() || records_.is_store_outdated()) {
+    store_wait_start_time_.reset();
+  } else if (!store_wait_start_time_) {
+    store_wait_start_time_ = process_.now;
+  }
+  if (is_settled) return refresh_commit_position();
   if (phase_ == Phase::kStable) {
-    if (!choose_change()) return refresh_commit_position();
     // A swap that cannot land would leave the shard dependent on both sets.
     if (records_.get_current_record() == nullptr || !records_.get_error().empty()) return;
     if (get_new_members_index() < abandoned_index_) return;

@@ -30,6 +30,10 @@ class Membership {
   bool is_changing() const { return phase_ != Phase::kStable; }
   /// Whether a takeover may need other processes than a majority of the members.
   bool has_pending_members() const { return is_changing() || is_moving(record_); }
+  /// How long a change has waited for a store that does not answer this process.
+  Duration get_store_wait_time() const {
+    return process_.now - store_wait_start_time_.value_or(process_.now);
+  }
   bool is_member(MemberId id) const { return contains_member(record_.members, id); }
   /// Whether it is a member now, or may already be one in the store.
   bool is_possible_member(MemberId id) const {
@@ -96,6 +100,7 @@ class Membership {
   const RunTime start_time_ = process_.now;
   /// When `record_` was last replaced.
   RunTime record_time_ = process_.now;
+  std::optional<RunTime> store_wait_start_time_;
   /// What the last abandoned change has waited for. The next starts only once the new set has that.
   LogIndex abandoned_index_ = 0;
 };

@@ -88,7 +88,7 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
                 [mailbox = mailbox_](std::function<void()> task) { mailbox->post_task(std::move(task)); },
                 [this](const std::string& message) { write_log(LogLevel::kError, message); }},
                assignment.records, assignment.record),
-      publisher_(assignment.address, shard_index_, *consensus_, serving_, statistics_) {
+      publisher_(assignment.address, shard_index_, *consensus_, monitor_, serving_, statistics_) {
   if (const SenderThread* sender = host.find_sender_thread()) {
     sender_peers_.emplace(sender->endpoint, shard_service_name_, host.draw_integer(),
                           make_warning_callback());

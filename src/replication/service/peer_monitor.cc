@@ -11,7 +11,8 @@ static auto tie_fields(FieldOrder, ReleaseProfile& value) {
   return std::tie(value.member_id, value.max_entry_version, value.methods, value.release_id);
 }
 static auto tie_fields(FieldOrder, PeerReport& value) {
-  return std::tie(value.epoch, value.cut_off_client_count, value.marks, value.profile);
+  return std::tie(value.epoch, value.cut_off_client_count, value.marks, value.profile,
+                  value.silent_member_ids);
 }
 
 void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_count) const {
@@ -19,6 +20,11 @@ void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_
   // After an operator's recovery, any other process may have other entries at the same indices.
   if (consensus_.is_ready()) report = {consensus_.get_epoch(), cut_off_client_count, history_.list_marks()};
   report.profile = releases_.make_own_profile();
+  constexpr int kMaxUnansweredCount = 3;
+  std::vector<MemberId>& silent_ids = report.silent_member_ids.emplace();
+  for (const auto& [id, link] : links_) {
+    if (link.unanswered_count > kMaxUnansweredCount) silent_ids.push_back(id);
+  }
   MessageWriter counter(nullptr);
   counter.write_field(report);
   call.respond_in_place(counter.get_size(), [&](std::span<std::byte> output) {
@@ -35,6 +41,7 @@ void PeerMonitor::poll(TimePoint now) {
     next_round_time_ = now + std::chrono::seconds(1);
     compare_with_primary();
     compare_client_counts();
+    check_backup_link();
     reports_.clear();
     releases_.start_round();
   }
@@ -45,6 +52,7 @@ bool PeerMonitor::update_members() {
   const ShardRecord* record = consensus_.get_record();
   if (record == nullptr || record->members == members_) return false;
   members_ = record->members;
+  links_.clear();
   std::vector<Member> others;
   std::ranges::copy_if(members_, std::back_inserter(others),
                        [this](const Member& member) { return member.id != 0 && member.address != address_; });
@@ -54,12 +62,15 @@ bool PeerMonitor::update_members() {
 
 void PeerMonitor::request_reports() {
   for (const Member& member : releases_.get_members()) {
+    ++links_[member.id].unanswered_count;
     peers_.send_request(member.address, Lane::kControl, kGetPeerReportMethod, {},
-                        [this, address = member.address](const CallResult& result) {
+                        [this, id = member.id, address = member.address](const CallResult& result) {
                           MessageReader reader(result.response());
                           PeerReport report;
                           reader.read_field(report);
                           if (reader.is_truncated()) return;
+                          if (const auto link = links_.find(id); link != links_.end())
+                            link->second = {0, report.silent_member_ids.value_or(std::vector<MemberId>())};
                           if (report.profile) releases_.record_profile(address, std::move(*report.profile));
                           if (report.epoch == 0) return;
                           reports_[address] = std::move(report);
@@ -111,6 +122,20 @@ void PeerMonitor::compare_with_primary() {
       "the state",
       differing_mark->index, differing_mark->checksum,
       find_checksum(primary->second.marks, differing_mark->index).value_or(0), primary->first.to_string()));
+}
+
+void PeerMonitor::check_backup_link() {
+  const std::vector<Member>& backups = releases_.get_members();
+  const auto is_silent_to = [&](const Member& callee, const Member& caller) {
+    return std::ranges::count(links_[caller.id].silent_member_ids, callee.id) > 0;
+  };
+  const bool was_partitioned = are_backups_partitioned_;
+  are_backups_partitioned_ = consensus_.get_role() == ConsensusRole::kPrimary &&
+                             backups.size() == kReplicaCount - 1 && is_silent_to(backups[0], backups[1]) &&
+                             is_silent_to(backups[1], backups[0]);
+  if (!are_backups_partitioned_ || was_partitioned) return;
+  log_warning_(fmt::format("the backups at {} and {} cannot reach each other, so neither could take over",
+                           backups[0].address.to_string(), backups[1].address.to_string()));
 }
 
 void PeerMonitor::compare_client_counts() {

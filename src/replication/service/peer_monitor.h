@@ -17,6 +17,8 @@ struct PeerReport {
   std::uint64_t cut_off_client_count = 0;
   std::vector<ChecksumMark> marks;
   TailField<ReleaseProfile> profile{};
+  /// The members that have not answered its latest requests for a report.
+  TailField<std::vector<MemberId>> silent_member_ids{};
 };
 
 /// Finds the faults that a replica cannot see alone. Once a second, each member fetches a report from the
@@ -44,6 +46,8 @@ class PeerMonitor {
   void answer_request(ServerCall& call, std::uint64_t cut_off_client_count) const;
   /// Call it on each turn. Throws Error if this replica has diverged.
   void poll(TimePoint now);
+  /// True on a primary whose backups report each other as silent, so that neither could take over.
+  bool are_backups_partitioned() const { return are_backups_partitioned_; }
 
  private:
   void request_reports();
@@ -53,6 +57,7 @@ class PeerMonitor {
   /// At the end of a round.
   void compare_with_primary();
   void compare_client_counts();
+  void check_backup_link();
 
   const Address address_;
   Consensus& consensus_;
@@ -71,6 +76,14 @@ class PeerMonitor {
   int undecided_round_count_ = 0;
   /// The backup that had more clients in the previous round.
   std::optional<Address> better_primary_;
+  struct Link {
+    int unanswered_count = 0;
+    /// Of its latest report.
+    std::vector<MemberId> silent_member_ids;
+  };
+  /// To the other members.
+  std::map<MemberId, Link> links_;
+  bool are_backups_partitioned_ = false;
 };
 
 }  // namespace crpc::replication::detail

@@ -47,9 +47,9 @@ std::string describe_refusal(const ReplicaStatus& status) {
 }  // namespace
 
 StatusPublisher::StatusPublisher(const Address& address, std::uint32_t shard_index,
-                                 const Consensus& consensus, ServingState& serving,
-                                 ReplicaStatistics& statistics)
-    : consensus_(consensus), serving_(serving), statistics_(statistics) {
+                                 const Consensus& consensus, const PeerMonitor& monitor,
+                                 ServingState& serving, ReplicaStatistics& statistics)
+    : consensus_(consensus), monitor_(monitor), serving_(serving), statistics_(statistics) {
   status_.address = address;
   status_.shard_index = shard_index;
   status_.reason = serving.get_refusal_reason();
@@ -69,7 +69,7 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
                        .is_ready = source.is_ready && !has_failed,
                        // Between two turns, the period can be that of an earlier epoch.
                        .is_serving = serving_.get_period() != kNotServing && consensus_.is_serving(),
-                       .is_healthy = source.is_healthy && !has_failed,
+                       .is_healthy = source.is_healthy && !has_failed && !monitor_.are_backups_partitioned(),
                        .reason = has_failed ? failure : source.refusal_reason,
                        .store_error = source.store_error,
                        .last_epoch = source.last_position.epoch,

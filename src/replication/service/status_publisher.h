@@ -4,6 +4,7 @@
 
 #include "crpc/replication/replica_status.h"
 #include "replication/consensus/consensus.h"
+#include "replication/service/peer_monitor.h"
 #include "replication/service/replicated_state.h"
 #include "replication/service/serving_state.h"
 
@@ -15,7 +16,7 @@ class StatusPublisher {
  public:
   /// The references outlive this object.
   StatusPublisher(const Address& address, std::uint32_t shard_index, const Consensus& consensus,
-                  ServingState& serving, ReplicaStatistics& statistics);
+                  const PeerMonitor& monitor, ServingState& serving, ReplicaStatistics& statistics);
 
   /// True if the role, the epoch or the readiness has changed, or the numbers are old.
   bool is_due(TimePoint now) const { return now >= next_time_ || make_summary() != summary_; }
@@ -38,6 +39,7 @@ class StatusPublisher {
   void publish_gauges(const ReplicaStatus& status, const ConsensusStatus& source);
 
   const Consensus& consensus_;
+  const PeerMonitor& monitor_;
   ServingState& serving_;
   ReplicaStatistics& statistics_;
   ReportedLoss reported_loss_;

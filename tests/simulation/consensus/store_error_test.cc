@@ -35,6 +35,28 @@ TEST_F(StoreErrorTest, AlarmIsReportedWithoutAWriteAndBlocksNoLaterTakeover) {
   EXPECT_EQ(get_status(primary).store_error, "");
 }
 
+TEST_F(StoreErrorTest, PrimaryThatAloneLacksTheStoreHandsOverForAChangeOfMembers) {
+  start_shard();
+  shard->get_store().set_reachable(kA, false);
+  run_load(seconds(4), milliseconds(2));
+  EXPECT_EQ(shard->find_primary(), kA);
+  restart_process(kB);
+  wait_until([&] { return get_status(kB).is_ready; });
+  shard->kill_process(kA);
+  wait_for_primary();
+  commit_command();
+}
+
+TEST_F(StoreErrorTest, ChangeOfMembersThatWaitsForTheWholeStoreDelaysNoCommit) {
+  start_shard();
+  shard->get_store().set_available(false);
+  run_for(seconds(2));
+  restart_process(kB);
+  EXPECT_LT(run_load(seconds(6), milliseconds(2)), milliseconds(5));
+  shard->get_store().set_available(true);
+  expect_convergence();
+}
+
 TEST_F(StoreErrorTest, ProcessOnTheDirectoryOfAnotherClusterCanLeave) {
   options.has_disks = true;
   start_shard();
