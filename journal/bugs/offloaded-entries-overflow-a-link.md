@@ -25,4 +25,7 @@ Three alternating runs of `crpc-bench-replicated-loop --style bytes` on a conten
 | 4 KB | 80k, 77k, 79k | 71k, 86k, 71k |
 | 1 MB | 697, 764, 894 | 653, 726, 1,264 |
 
+A second series compared it with a build that never offloads: 711, 640 and 650 calls/s against 387, 386 and 384 with 1 MB, and 89k, 77k and 92k against 62k, 80k and 72k with 4 KB.
+With 270 B that host showed no gain: 1.33M, 0.97M and 0.58M against 1.19M, 0.98M and 0.83M.
+
 **Tests.** `CallsThatTheLogCannotSendInTimeAreRefused` now runs six seeds on the link. `EntriesStayOnALogThreadThatHasTimeForThem` and `TheLogThreadSendsAgainAfterTheLoad` test the policy.
