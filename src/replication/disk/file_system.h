@@ -54,10 +54,11 @@ class FileSystem {
   virtual std::shared_ptr<void> try_lock_file(const std::string& name) = 0;
 };
 
-/// Returns the directory `path` of this machine, or null if it does not exist.
-std::shared_ptr<FileSystem> open_directory(const std::string& path);
+/// Returns the directory `path` of this machine, or null if it does not exist. New files get `file_mode`,
+/// less the umask.
+std::shared_ptr<FileSystem> open_directory(const std::string& path, unsigned file_mode = 0600);
 /// As open_directory, but durably creates `path` and its parents if needed.
-std::shared_ptr<FileSystem> create_directory(const std::string& path);
+std::shared_ptr<FileSystem> create_directory(const std::string& path, unsigned file_mode = 0600);
 
 /// Returns the contents of `file`. Throws Error if it has more than `max_bytes`.
 inline std::string read_small_file(File& file, std::size_t max_bytes, const std::string& path) {
