@@ -202,7 +202,7 @@ TEST_F(BalancingTest, CapacityReturnsWhileTheLatestServerStaysFull) {
     session.notify_on_capacity(0, [has_capacity] { *has_capacity = true; });
     simulation.run_for(5ms);
     ASSERT_FALSE(*has_capacity);
-    std::ranges::find_if(deferred_calls, &ServerCall::operator bool)->respond(ByteView());
+    deferred_calls.back().respond(ByteView());  // The refused call has chosen the server after this one.
     simulation.run_for(5ms);
     ASSERT_TRUE(*has_capacity) << "round " << index;
   }
