@@ -548,7 +548,7 @@ TEST_F(CApiTest, ShutdownUnderLoadCompletesEveryCall) {
         std::size_t call_count = 1 + random() % 64;
         for (std::size_t index = 0; index < call_count; ++index) {
           crpc_session* const target = random() % 2 == 0 ? session.get() : retrying_session.get();
-          const crpc::MethodId method = random() % 8 == 0 ? kRefuse : kEcho;
+          const crpc::MethodId method = std::array{kRefuse, kEcho, kEcho, kEcho}[random() % 4];
           const crpc_submission submission =
               crpc_session_submit(target, method, "a", 1, 5'000'000, nullptr, false, queue.get(), index);
           ASSERT_EQ(take_message(submission.error), "");

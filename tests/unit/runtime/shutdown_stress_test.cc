@@ -37,6 +37,7 @@ class ShutdownStressRun {
   void run_and_check() {
     const std::vector<Session> sessions = open_sessions(*client_);
     std::vector<std::jthread> threads;
+    threads.reserve(3);
     for (int count = 0; count < 2; ++count) {
       threads.emplace_back([this, &sessions, seed = random_()](const std::stop_token& stop_token) {
         Load load{sessions, std::mt19937(seed)};

@@ -110,13 +110,21 @@ TEST_F(ConcurrencyTest, CallsInTheRingOutliveTheirRetryingSession) {
 
 TEST_F(ConcurrencyTest, CallsInTheRingOutliveTheirRetryingSessionAndClient) {
   start_and_connect();
-  session.get_backend().post_continuation([this] {
-    client.reset();
+  ThreadBlocker destruction_blocker;
+  session.get_backend().post_continuation([&] {
     blocker.block_thread();
+    client.reset();
+    destruction_blocker.block_thread();
   });
   blocker.wait_until_blocked();
-  make_retrying_session(session).call(kDefer, ByteView(), kCallOptions, results.make_callback());
-  blocker.release_thread();
+  {
+    const Session retrying_session = make_retrying_session(session);
+    retrying_session.call(kDefer, ByteView(), kCallOptions, results.make_callback());
+    blocker.release_thread();
+    destruction_blocker.wait_until_blocked();
+  }
+  EXPECT_EQ(results.get_count(), 0U);
+  destruction_blocker.release_thread();
   EXPECT_EQ(results.take_value().status, Status::kClosed);
 }
 
