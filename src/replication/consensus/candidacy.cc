@@ -29,9 +29,12 @@ std::vector<Member> Candidacy::list_responders(Duration max_age) const {
 
 std::vector<Member> Candidacy::list_short_logs() const {
   std::vector<Member> processes;
-  for (const Seal& seal : seals_)
-    if (seal.response.log.get_last_position() < get_commit_position(record_))
-      processes.push_back(seal.process);
+  for (const Seal& seal : seals_) {
+    // An earlier fetch may have changed its own log.
+    const LogPosition last = seal.process.id == process_.self.id ? process_.log.get_last_position()
+                                                                 : seal.response.log.get_last_position();
+    if (last < get_commit_position(record_)) processes.push_back(seal.process);
+  }
   return processes;
 }
 

@@ -123,6 +123,32 @@ TEST_F(ShardRecoveryTest, OriginalsStartOnARecordWithTheFinalFlag) {
   EXPECT_FALSE(shard->get_stored_record().value().is_commit_final);
 }
 
+TEST_F(ShardRecoveryTest, CandidateThatHasFetchedTheCommitPositionIsNoLongerOutdated) {
+  options.has_disks = true;
+  options.consensus.max_uncommitted_bytes = 8 << 10;  // Each fetch has one entry.
+  start_shard();
+  const std::vector<DiskImage> images = save_all_disks();
+  commit_command();
+  const LogIndex commit_index = get_status(kA).commit_index;
+  wait_until([&] { return shard->get_stored_record().value().commit_index == commit_index; });
+  shard->block_node(kA, 1);
+  for (int count = 0; count < 40; ++count) shard->get_process(kA)->submit_command(8);
+  run_for(milliseconds(20));
+  cut_all_power();
+  shard->block_node(kA, -1);
+  shard->get_disk(kB).roll_back_to_image(images[kB]);
+  for (const std::size_t node_index : {kA, kC}) shard->get_store().set_reachable(node_index, false);
+  start_all_processes();
+  wait_until([&] { return get_consensus(kB).get_last_position().index >= commit_index; });
+  ASSERT_EQ(get_consensus(kB).get_role(), ConsensusRole::kCandidate);
+  // The source of the fetch returns with an outdated disk.
+  cut_power(kA);
+  shard->get_disk(kA).roll_back_to_image(images[kA]);
+  for (const std::size_t node_index : {kA, kC}) shard->get_store().set_reachable(node_index, true);
+  shard->start_process(kA);
+  expect_convergence();
+}
+
 /// C has the entry at the record's commit position, and lacks a later one that A and B have confirmed.
 class LaggingReplicaRecoveryTest : public ShardRecoveryTest {
  protected:
