@@ -102,7 +102,6 @@ void CallExchange::release_resources(DetachedCall& call) {
 }
 
 void CallExchange::finish_call(DetachedCall& call, const Completion& completion, TimePoint now) {
-  if (completion.status == Status::kOk) track_success(call, call.sequence);
   if (completion.status == Status::kOk && !call.is_completed) transfers_.record_success(call, now);
   set_state(call, CallState::kSettling);
   calls_.release_sequence(call);
@@ -380,6 +379,7 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   record_small_answer(*call, kind);
   record_outcome(*call, now);
   record_refusal(*call, answer, now);
+  if (kind == AnswerKind::kResponse) track_success(*call, sequence);
   finish_call(*call, describe_answer(*call, answer), now);
   return true;
 }
@@ -495,6 +495,7 @@ void CallExchange::handle_frame(const DataFrame& frame, TimePoint now) {
     response = std::move(*complete_response);
   }
   releases_.release_call(call->sequence, frame.response_bytes, now);
+  track_success(*call, call->sequence);
   finish_call(*call, {.payload = response.get_view(), .storage = &response}, now);
 }
 

@@ -189,6 +189,9 @@ class ShardCluster(Cluster):
         for replica in self._replicas.values():
             if "Sanitizer" in (output := replica.read_output()):
                 raise ClusterError(f"{replica.name} has a sanitizer report:\n{output[-8000:]}")
+        for path in self._record_directory.glob("*.log"):
+            if "the shard was rolled back" in path.read_text(errors="replace"):
+                raise ClusterError(f"{path.name} reports a rollback, but no fault is one")
         return {"wire_findings": self._finish_taps(),
                 "clients": [name for client in self._clients.values() for name in client.incarnations],
                 "shards": [{"balance_digests": self._collect_digests(shard)} for shard in SHARDS]}

@@ -49,7 +49,7 @@ BankRequest decode_bank_request(ByteView bytes) {
 }
 
 void set_bank_result(Operation& operation, const BankRequest& request, const BankResult& result) {
-  const bool is_padded = operation.get_method() == MethodId(kWholeBankMethod);
+  const bool is_padded = operation.get_method() != MethodId(kCompactBankMethod);
   write_padded_message(
       result, result.call_id,
       operation.allocate_result(sizeof(result) + (is_padded ? request.response_padding_bytes : 0)));
@@ -89,6 +89,7 @@ void BankStateMachine::register_methods(Replica& replica) {
   };
   replica.register_method(kCompactBankMethod, make_prepare(sizeof(BankRequest)), {.respond = pad_result});
   replica.register_method(kWholeBankMethod, make_prepare(SIZE_MAX));
+  replica.register_command(kCommandBankMethod);
 }
 
 void BankStateMachine::apply_command(Operation& command) {
@@ -157,7 +158,9 @@ struct BankWorkload::State : std::enable_shared_from_this<State> {
         draw_padding(is_large),
         draw_event(0.1) ? draw_index(100) : 0};
     const Buffer bytes = encode_bank_request(request, draw_padding(is_large));
-    const MethodId method = draw_event(0.5) ? kCompactBankMethod : kWholeBankMethod;
+    const bool skips_prepare = request.operation.amount != 0 && request.metadata_value_bytes == 0;
+    const MethodId whole_method = skips_prepare ? kCommandBankMethod : kWholeBankMethod;
+    const MethodId method = draw_event(0.5) ? kCompactBankMethod : whole_method;
     CallOptions call_options{draw_event(options.short_timeout_share) ? draw_short_duration()
                                                                      : options.timeout};
     Metadata metadata;

@@ -16,6 +16,8 @@ namespace crpc::replication::test {
 inline constexpr MethodId kCompactBankMethod = 1;
 /// The whole request is the command, and the padded result is the response.
 inline constexpr MethodId kWholeBankMethod = 2;
+/// The same without Prepare, and only for commands, so that the client claims each success as a commit.
+inline constexpr MethodId kCommandBankMethod = 3;
 
 /// Padding follows it. The response is a BankResult and `response_padding_bytes` of padding.
 struct BankRequest {

@@ -215,6 +215,20 @@ TEST_F(RollbackWitnessTest, CorrectShardIsNeverReported) {
   expect_report(false);
 }
 
+TEST_F(RollbackWitnessTest, LargeCommandThatFailsDuringItsUploadIsNoCommit) {
+  start_shard();
+  EXPECT_EQ(append_item("a"), "1");
+  get_node(0).pause();
+  const auto outcome = start_call(session, kAppendMethod, std::string(4 << 20, 'x'), {.timeout = 5ms});
+  simulation.run_for(10ms);
+  get_node(0).resume();
+  EXPECT_THAT(wait_for_outcome(outcome), HasSubstr("timeout"));
+  simulation.run_for(100ms);
+  transfer_primary(1);
+  EXPECT_EQ(list_items(), "a");
+  expect_report(false);
+}
+
 TEST_F(RollbackWitnessTest, ResponseOfAnInterceptorIsNoCommand) {
   options.replica.server.interceptor = [](ServerCall& call) {
     if (as_text(call.request()) == "cached") call.respond(as_bytes("0"));
