@@ -6,4 +6,7 @@
 
 **Fix.** Files are created with mode 0600, and the unit sets `StateDirectoryMode=0700`. Existing files keep their mode, which an operator may have chosen, so the changelog has a step for them.
 
-**Test.** `DataDirectory.FilesInAnExistingDirectoryArePrivate`.
+**A regression.** The first version gave a directory store's records that mode too. After `crpc shard replace` as root, the replicas could not read theirs (found by a model tester, with the script
+`root-tool-locks-file-store`). Records have no secret, and keep their earlier mode.
+
+**Tests.** `DataDirectory.FilesInAnExistingDirectoryArePrivate` and `DirectoryStoreTest.RecordIsReadableByAnotherUserThanItsWriter`.

@@ -128,8 +128,8 @@ class PosixFile final : public File {
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(FileDescriptor directory, std::string path)
-      : directory_(std::move(directory)), path_(std::move(path)) {}
+  PosixFileSystem(FileDescriptor directory, std::string path, unsigned file_mode)
+      : directory_(std::move(directory)), path_(std::move(path)), file_mode_(file_mode) {}
 
   std::string get_path(const std::string& name) const override {
     return name.empty() ? path_.string() : (path_ / name).string();
@@ -181,7 +181,7 @@ class PosixFileSystem final : public FileSystem {
  private:
   /// The result is not open if the file does not exist and `flags` does not create it.
   FileDescriptor open_descriptor(const std::string& name, int flags) const {
-    FileDescriptor descriptor(openat(directory_.get(), name.c_str(), flags | O_CLOEXEC, 0600));
+    FileDescriptor descriptor(openat(directory_.get(), name.c_str(), flags | O_CLOEXEC, file_mode_));
     const int error_number = errno;
     if (!descriptor.is_open() && (error_number != ENOENT || (flags & O_CREAT) != 0)) {
       throw_file_error("open", get_path(name), error_number);
@@ -191,26 +191,27 @@ class PosixFileSystem final : public FileSystem {
 
   FileDescriptor directory_;
   std::filesystem::path path_;
+  const unsigned file_mode_;
 };
 
 }  // namespace
 
-std::shared_ptr<FileSystem> open_directory(const std::string& path) {
+std::shared_ptr<FileSystem> open_directory(const std::string& path, unsigned file_mode) {
   FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory.is_open()) return std::make_shared<PosixFileSystem>(std::move(directory), path);
+  if (directory.is_open()) return std::make_shared<PosixFileSystem>(std::move(directory), path, file_mode);
   if (errno != ENOENT) throw_file_error("open the directory", path, errno);
   return nullptr;
 }
 
-std::shared_ptr<FileSystem> create_directory(const std::string& path) {
-  if (std::shared_ptr<FileSystem> existing = open_directory(path)) return existing;
+std::shared_ptr<FileSystem> create_directory(const std::string& path, unsigned file_mode) {
+  if (std::shared_ptr<FileSystem> existing = open_directory(path, file_mode)) return existing;
   const std::string parent_path = std::filesystem::path(path).parent_path();
   if (path.empty() || path == ".") throw_file_error("create the directory", path, ENOENT);
   const std::shared_ptr<FileSystem> parent = create_directory(parent_path.empty() ? "." : parent_path);
   if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST)
     throw_file_error("create the directory", path, errno);
   parent->sync_directory();
-  std::shared_ptr<FileSystem> created = open_directory(path);
+  std::shared_ptr<FileSystem> created = open_directory(path, file_mode);
   if (!created) throw_file_error("create the directory", path, ENOENT);
   return created;
 }

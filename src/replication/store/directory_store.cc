@@ -23,6 +23,8 @@ class DirectoryStore final : public RequestStore {
 
  private:
   static constexpr std::chrono::milliseconds kLockTimeout{10};
+  /// A record has no secret, and the replicas must be able to read one that root has written.
+  static constexpr unsigned kFileMode = 0666;
   static constexpr int kMaxWriteAttempts = 50;
   static constexpr std::size_t kMaxRecordBytes = 4096;
 
@@ -46,7 +48,8 @@ class DirectoryStore final : public RequestStore {
   StoreReply execute_request(const StoreRequest& request) {
     const std::string path = directory_ / escape_service_name(request.service);
     const bool is_creation = request.replacement && !request.expected;
-    const std::shared_ptr<FileSystem> files = is_creation ? create_directory(path) : open_directory(path);
+    const std::shared_ptr<FileSystem> files =
+        is_creation ? create_directory(path, kFileMode) : open_directory(path, kFileMode);
     if (!files) return {};
     if (request.replacement) write_record(*files, request);
 

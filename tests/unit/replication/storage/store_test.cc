@@ -93,6 +93,13 @@ TEST_F(DirectoryStoreTest, ListingOmitsADamagedRecordUnlessItHasNoOther) {
   EXPECT_THAT([&] { list_shards(*store, "bank"); }, throws_error("is not a shard record"));
 }
 
+TEST_F(DirectoryStoreTest, RecordIsReadableByAnotherUserThanItsWriter) {
+  const mode_t previous_mask = umask(022);
+  raise_epoch(*store, "bank", create_cluster(*store, "bank", make_shard_addresses(1))[0]);
+  umask(previous_mask);
+  EXPECT_EQ(static_cast<int>(std::filesystem::status(record_path).permissions()), 0644);
+}
+
 TEST_F(DirectoryStoreTest, OpensFormatVersion1) {
   const std::array addresses = {Address::resolve("10.0.0.1:7400"), Address::resolve("[fd00::2]:7401"),
                                 Address::resolve("10.0.0.3:7402")};
