@@ -32,7 +32,7 @@ Every replica that applies the record reports the loss, so the report survives t
 ## Cost and limits
 
 The client's handling of answers took 13.10 instead of 12.70 million instructions for 32,000 simulated calls under callgrind, which is 12 per call. Each claim adds 40 bytes to a request and 56 to its log record; a takeover
-gets no further round trip. With every replica's report counted as a violation, 1,500 fresh seeds of `crpc-simulate --replication` passed, although its workload still lacked the methods that [showed a bug](bugs/failed-large-command-reports-rollback.md).
+gets no further round trip. With every replica's report counted as a violation, 5,000 fresh seeds of `crpc-simulate --replication` passed. An earlier workload had [missed a false report](bugs/failed-large-command-reports-rollback.md).
 
 It misses a rollback if no client with a lost commit survives, or that client returns only after its handle has expired, or has been issued again and released, in the shorter history.
 
