@@ -8,6 +8,9 @@
 
 **Fix.** The capacity is that of the member that a new call would get.
 
+**A second cause.** On a loaded host, one of 6,000 later calls still timed out in the slow server's queue. A simulated pause of 30 ms of the fast server has that effect: it ranks as silent, and a queued call moved
+only to a better rank. A call that waits for a slot now also moves to a healthy server with a free one.
+
 **Cost.** A check of capacity compares up to eight members. Calls that find a slot make no such check.
 
-**Test.** `BalancingTest.CapacityReturnsWhileTheLatestServerStaysFull`.
+**Tests.** `BalancingTest.CapacityReturnsWhileTheLatestServerStaysFull` and `BalancingTest.QueuedCallLeavesASlowServerWhenAnotherResumes`.

@@ -229,8 +229,13 @@ void AddressBalancer::move_queued_calls(const Member& source, TimePoint now) {
       DetachedCall& call = *next++;
       if (call.is_stream_call) continue;
       const Choice choice = choose_member(Purpose::kMove, now);
-      if (choice.member == nullptr || choice.rank >= source_rank) return;
+      if (choice.member == nullptr) return;
       ClientSession& target = *choice.member->session;
+      // Such a target may have been silent for a moment when the call was submitted.
+      const bool is_target_free = !is_ordered() && choice.rank == Rank::kHealthy &&
+                                  source.session->usage.slot_count >= source.session->slot_limit &&
+                                  target.usage.slot_count + target.queued_count < target.slot_limit;
+      if (choice.rank >= source_rank && !is_target_free) return;
       if (target.queued_count >= target.options.max_queued_calls) return;
       queues_.move_queued_call(call, target);
       connections_.schedule_peer(*target.peer, now);

@@ -15,7 +15,7 @@ namespace crpc::detail {
 /// calls that avoid a failing server. Otherwise the owner becomes a member once a stream has connected it.
 class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
  public:
-  /// The longest that a call stays queued for one address while another has a better rank.
+  /// The longest that a call stays queued for one address while another has a better rank or a free slot.
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(10);
 
   /// The arguments outlive every call of a member function. `owner` has a name with a NameState.

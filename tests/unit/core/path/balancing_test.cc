@@ -208,6 +208,22 @@ TEST_F(BalancingTest, CapacityReturnsWhileTheLatestServerStaysFull) {
   }
 }
 
+TEST_F(BalancingTest, QueuedCallLeavesASlowServerWhenAnotherResumes) {
+  SessionOptions options = kBalancedSession;
+  options.slot_count = 1;
+  addresses.pop_back();
+  open_session(options);
+  run_load(30);
+  behaviors[0] = Behavior::kHold;
+  servers[1]->pause();
+  for (int count = 0; count < 2; ++count) submit_call(kCustom, "a", {.timeout = 10s});
+  simulation.run_for(30ms);
+  const TrackedCall& call = submit_call(kCustom, "b");
+  simulation.run_for(1ms);
+  servers[1]->resume();
+  EXPECT_THAT(wait_for_completion(call), HasResponse("b"));
+}
+
 TEST_F(BalancingTest, NewCallsFollowTheAddressesOfTheName) {
   const MutableServerName name({addresses[0], addresses[1]});
   session = client->get_endpoint().open_session(name, kBalancedSession);
