@@ -8,6 +8,9 @@
 namespace crpc::replication::detail {
 namespace {
 
+/// Another cluster may have replaced one that was last seen longer ago, so a new session must ask the seeds.
+constexpr Duration kMaxContactAge = std::chrono::milliseconds(500);
+
 /// Guards the registry and all views. `fork` holds it, so that a child can open sessions.
 std::unique_lock<std::mutex> lock_views() {
   return std::unique_lock<std::mutex>(crpc::detail::NameState::get_mutex());
@@ -27,7 +30,7 @@ ViewRegistry& get_view_registry() {
 
 std::shared_ptr<ClusterView> ClusterView::find_or_create(const void* owner, const std::string& name,
                                                          std::vector<Address> seed_addresses,
-                                                         const ShardMap* fetched_map) {
+                                                         const ShardMap* fetched_map, TimePoint now) {
   const auto lock = lock_views();
   ViewRegistry& registry = get_view_registry();
   std::shared_ptr<ClusterView> view;
@@ -36,7 +39,7 @@ std::shared_ptr<ClusterView> ClusterView::find_or_create(const void* owner, cons
     const std::shared_ptr<ClusterView> candidate = entry.lock();
     if (!candidate) continue;
     next_number = candidate->number_ + 1;
-    if (candidate->can_share(seed_addresses, fetched_map)) view = candidate;
+    if (candidate->can_share(seed_addresses, fetched_map, now)) view = candidate;
   }
   if (!view) {
     view = std::make_shared<ClusterView>(next_number, std::move(seed_addresses));
@@ -45,11 +48,15 @@ std::shared_ptr<ClusterView> ClusterView::find_or_create(const void* owner, cons
       std::erase_if(views, [](const auto& entry) { return entry.expired(); });
     std::erase_if(registry, [](const auto& entry) { return entry.second.empty(); });
   }
-  if (fetched_map != nullptr) view->record_map(*fetched_map);
+  if (fetched_map != nullptr) {
+    view->record_map(*fetched_map);
+    view->record_contact(now);
+  }
   return view;
 }
 
-bool ClusterView::can_share(const std::vector<Address>& seed_addresses, const ShardMap* fetched_map) const {
+bool ClusterView::can_share(const std::vector<Address>& seed_addresses, const ShardMap* fetched_map,
+                            TimePoint now) const {
   if (fetched_map != nullptr && !locations_.empty()) {
     return is_trusted(fetched_map->cluster_id) &&
            std::ranges::all_of(fetched_map->shards, [this](const ShardLocation& shard) {
@@ -57,7 +64,7 @@ bool ClusterView::can_share(const std::vector<Address>& seed_addresses, const Sh
              return known == locations_.end() || known->second.cluster_id == shard.cluster_id;
            });
   }
-  return !has_met_other_cluster_ &&
+  return !has_met_other_cluster_ && (trusted_ids_.empty() || now <= contact_time_.load() + kMaxContactAge) &&
          (seed_addresses == seed_addresses_ ||
           std::ranges::find_first_of(seed_addresses, seed_addresses_) != seed_addresses.end());
 }

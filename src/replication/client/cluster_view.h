@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -24,7 +25,7 @@ class ClusterView {
   /// shard count and seeds. `fetched_map` is null if the session has not asked the seeds.
   static std::shared_ptr<ClusterView> find_or_create(const void* owner, const std::string& name,
                                                      std::vector<Address> seed_addresses,
-                                                     const ShardMap* fetched_map);
+                                                     const ShardMap* fetched_map, TimePoint now);
 
   ClusterView(std::size_t number, std::vector<Address> seed_addresses)
       : number_(number), seed_addresses_(std::move(seed_addresses)) {}
@@ -42,13 +43,19 @@ class ClusterView {
   bool accept_map(const ShardMap& map, const Address& sender);
   /// A primary of `cluster_id` has opened a connection. Returns false if that is another cluster.
   bool pin_shard(std::uint32_t shard_index, std::uint64_t cluster_id);
+  /// A replica of the cluster was alive at `time`.
+  void record_contact(TimePoint time) {
+    if (time > contact_time_.load(std::memory_order_relaxed))
+      contact_time_.store(time, std::memory_order_relaxed);
+  }
 
  private:
   // These need the mutex.
   bool is_trusted(std::uint64_t cluster_id) const {
     return trusted_ids_.empty() || trusted_ids_.contains(cluster_id);
   }
-  bool can_share(const std::vector<Address>& seed_addresses, const ShardMap* fetched_map) const;
+  bool can_share(const std::vector<Address>& seed_addresses, const ShardMap* fetched_map,
+                 TimePoint now) const;
   void record_map(const ShardMap& map);
 
   const std::size_t number_;
@@ -61,6 +68,8 @@ class ClusterView {
   /// Another cluster has the address of a known replica. It may have replaced this one, which a new session
   /// must be able to follow.
   bool has_met_other_cluster_ = false;
+  /// About the latest time of record_contact.
+  std::atomic<TimePoint> contact_time_{};
 };
 
 }  // namespace crpc::replication::detail

@@ -188,6 +188,7 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
                     address.to_string(), directory_->make_service_name(shard_index_),
                     map->shards.empty() ? map->cluster_id : map->shards.front().cluster_id));
   }
+  record_contact(loop_.get_time());
   apply_map(*map);
   report_failure(Status::kUnavailable, "it has no record of that shard");
   if (!is_watch) return;

@@ -38,11 +38,12 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   ~ShardLocator() { set_connecting(false); }
 
   const std::optional<ShardLocation>& get_location() const { return location_; }
-  /// For these two, see ClusterView.
+  /// For these three, see ClusterView.
   std::uint64_t get_expected_cluster_id() const {
     return get_cluster().get_expected_cluster_id(shard_index_);
   }
   bool pin_cluster(std::uint64_t cluster_id) { return get_cluster().pin_shard(shard_index_, cluster_id); }
+  void record_contact(TimePoint time) { get_cluster().record_contact(time); }
   /// See RollbackWitness.
   std::vector<CommitClaim> list_claims(RollbackWitness::ConnectionIds& connection_ids) const;
   /// Returns a session to the primary, whose connection carries no call of the application. Requires a

@@ -330,6 +330,8 @@ bool ShardResolver::detect_stall(TimePoint now) {
   bool has_stalled_call = false;
   for (auto& [id, connection] : connections_) {
     if (connection.core == nullptr) continue;
+    if (connection.state == ConnectionState::kOpen)
+      locator_->record_contact(connection.core->find_link()->recovery.get_acked_send_time());
     const TimePoint submit_time = connection.core->find_exchange()->get_oldest_submit_time();
     // The calls of an overloaded primary are old too, but each tick finds another as the oldest.
     const TimePoint previous_time = std::exchange(connection.oldest_submit_time, submit_time);

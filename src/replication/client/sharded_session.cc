@@ -15,6 +15,9 @@ namespace {
 /// Bounds the sessions that a mistyped count can create.
 constexpr std::uint32_t kMaxSessionShardCount = 65536;
 
+TimePoint get_owner_time(const Endpoint& endpoint) { return endpoint.get_time(); }
+TimePoint get_owner_time(const Client& /*client*/) { return std::chrono::steady_clock::now(); }
+
 template <class Owner>
 std::vector<Session> open_shard_sessions_blocking(Owner& owner, const ServerName& seeds,
                                                   std::string_view service,
@@ -75,7 +78,7 @@ std::vector<Session> ShardedOpening<Owner>::open_shard_sessions(Owner& owner) co
   auto directory = std::make_shared<ShardDirectory>(ShardDirectory{service_, seeds_, shard_count});
   directory->cluster =
       ClusterView::find_or_create(&owner, fmt::format("{}/{}@{}", service_, shard_count, seeds_.to_string()),
-                                  seeds_.get_addresses(), map);
+                                  seeds_.get_addresses(), map, get_owner_time(owner));
   SessionOptions session_options = options_.session;
   std::vector<Session> sessions;
   for (std::uint32_t index = 0; index < shard_count; ++index) {

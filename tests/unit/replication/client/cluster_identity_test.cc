@@ -99,6 +99,32 @@ TEST_P(ClusterIdentitySessionTest, ClusterThatIsCreatedAnewAtTheSameAddressesSer
     EXPECT_EQ(query_shard(new_session, shard_index).status, Status::kOk);
 }
 
+TEST_P(ClusterIdentitySessionTest, NewSessionDoesNotInheritTheFormerClusterOfAnIdleOne) {
+  start_cluster({.shard_count = 2});
+  const ShardedSession idle_session = open_session({.shard_count = GetParam()});
+  const Buffer query = encode_bank_request({{1, 0, 0}});
+  ASSERT_EQ(idle_session.get_shard(0).call_blocking(kWholeBankMethod, query).status, Status::kOk);
+  simulation_.run_for(1s);
+  create_store_anew();
+  for (const std::uint32_t shard_index : {0U, 1U}) restart_shard(shard_index);
+  wait_until_healthy();
+  const ShardedSession new_session = open_session({.shard_count = GetParam()});
+  for (const std::uint32_t shard_index : {0U, 1U})
+    EXPECT_EQ(new_session.get_shard(shard_index).call_blocking(kWholeBankMethod, query).status, Status::kOk);
+  EXPECT_FALSE(idle_session.get_shard(0).call_blocking(kWholeBankMethod, query).is_ok());
+}
+
+TEST_F(ClusterIdentityTest, SessionsWithAStatedCountShareAConnectionThatIsInUse) {
+  start_cluster();
+  std::vector<ShardedSession> sessions;
+  for (int count = 0; count < 10; ++count) {
+    sessions.push_back(open_session({.shard_count = 1}));
+    expect_success(submit_command(sessions.back().get_shard(0)));
+    simulation_.run_for(400ms);
+  }
+  EXPECT_EQ(get_machines().get_machine(0, 0).find_replica()->get_statistics().connections, 1);
+}
+
 TEST_P(ClusterIdentitySessionTest, ShardThatIsCreatedAnewBesideARecoveredOneServesOnlyNewSessions) {
   start_cluster({.shard_count = 2});
   const ShardedSession session = open_session({.shard_count = GetParam()});
