@@ -33,6 +33,29 @@ TEST_F(KnownIssueReplicaMemoryTest, ResponsesOfAFormerPrimaryDoNotBlockItsLog) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_state(0).items.size(), 1), "items.size()");
 }
 
+// See journal/bugs/large-results-refuse-small-commands.md.
+TEST_F(KnownIssueReplicaMemoryTest, LargeResultsOfManyClientsDoNotBlockSmallCommandsOfTheirMethod) {
+  configure_replica = [](ListReplica& application) {
+    application.machine.command_hook = [](Operation& command) {
+      if (as_text(command.get_input()) != "large") return false;
+      std::ranges::fill(command.allocate_result(7 << 20), std::byte{1});
+      return true;
+    };
+  };
+  start_shard();
+  // Each client crashes before it has pulled its response.
+  for (int count = 0; count < 32; ++count) {
+    crpc::testing::Node& writer = simulation.add_client();
+    const std::uint64_t command_count = get_replica(0).get_statistics().commands_applied;
+    start_call(ShardedSession(writer.get_endpoint(), cluster->get_seeds(), "list").get_shard(0),
+               kAppendMethod, "large");
+    ASSERT_TRUE(simulation.run_until(
+        [&] { return get_replica(0).get_statistics().commands_applied > command_count; }));
+    writer.crash();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(append_item("small"), "1"), "are reserved for small commands");
+}
+
 // See journal/soak.md.
 TEST_F(KnownIssueReplicaMemoryTest, ConnectionsExpireAlthoughEveryNewPrimaryHasJustRestarted) {
   options.replica.server.tuning.idle_timeout = 2s;

@@ -47,7 +47,8 @@ void DelayedHolder::send_answers() {
   }
 }
 
-void DelayedHolder::handle_connection_end(std::uint64_t connection_id, bool /*is_final*/) {
+void DelayedHolder::handle_connection_end(std::uint64_t connection_id, bool /*is_final*/,
+                                          std::uint64_t /*acknowledged_sequence*/) {
   const auto entry = connections_.find(connection_id);
   cluster_.require(entry != connections_.end() && !std::exchange(entry->second.has_ended, true), "held-call",
                    "connection {:x} ends twice or without a held call", connection_id);

@@ -25,7 +25,8 @@ class DelayedHolder final : public detail::CallHolder, public std::enable_shared
 
   void finish_batch() override;
   void send_answers() override;
-  void handle_connection_end(std::uint64_t connection_id, bool is_final) override;
+  void handle_connection_end(std::uint64_t connection_id, bool is_final,
+                             std::uint64_t acknowledged_sequence) override;
 
  private:
   struct HeldCall {

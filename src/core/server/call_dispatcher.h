@@ -58,8 +58,10 @@ class CallDispatcher {
   void handle_frame(const PingFrame& /*frame*/) { get_connection().window.trim_memory(); }
   void handle_frame(const CloseFrame& frame) {
     is_closed_ = true;
-    if (HeldCallState* state = get_connection().held_calls.get())
+    if (HeldCallState* state = get_connection().held_calls.get()) {
       state->is_close_final = (frame.flags & CloseFrame::kFinalFlag) != 0;
+      get_connection().advance_acknowledged_sequence(*state, UINT64_MAX);
+    }
   }
   void handle_frame(const MtuProbeFrame& frame);
   void handle_frame(const PathResponseFrame& frame);

@@ -55,8 +55,10 @@ class CallHolder {
   /// Follows AnswerSignal::raise_signal. Only it may call answer_call and abort_call.
   virtual void send_answers() = 0;
   /// A connection that has had a held call has ended, and runs no further call. Unless `is_final`, its client
-  /// may still ask another server for outcomes. Its held calls still need answer_call or abort_call.
-  virtual void handle_connection_end(std::uint64_t connection_id, bool is_final) = 0;
+  /// may still ask another server for the outcomes from `acknowledged_sequence` on. Its held calls still need
+  /// answer_call or abort_call.
+  virtual void handle_connection_end(std::uint64_t connection_id, bool is_final,
+                                     std::uint64_t acknowledged_sequence) = 0;
 };
 
 /// The calls of one socket whose handlers have returned without an answer or a ServerCall. A held call costs

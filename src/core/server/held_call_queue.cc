@@ -44,24 +44,14 @@ void HeldCallQueue::restore_call(ServerCall& call) {
   context.held_calls = this;
 }
 
-// The watermark passes a call once the side table has it. Continuing from the previous result visits each
-// entry of another method once, however long its handler runs.
-static std::uint64_t advance_acknowledged_sequence(ServerConnection& connection, HeldCallState& state,
-                                                   std::uint64_t max_sequence) {
-  std::uint64_t& sequence = state.acknowledged_sequence;
-  const std::uint64_t end = std::min(connection.window.get_watermark(), max_sequence);
-  if (sequence < end) sequence = connection.side_table.find_first_holdable({sequence, end});
-  return sequence;
-}
-
 std::uint64_t HeldCallQueue::get_acknowledged_sequence() {
-  return advance_acknowledged_sequence(*replies_.get_connection(), get_state(), call_.get_sequence());
+  return replies_.get_connection()->advance_acknowledged_sequence(get_state(), call_.get_sequence());
 }
 
 std::uint64_t HeldCallQueue::find_acknowledged_sequence(std::uint64_t connection_id) {
   ServerConnection* const connection = connections_.find_connection(connection_id);
   if (connection == nullptr || !connection->held_calls) return 0;
-  return advance_acknowledged_sequence(*connection, *connection->held_calls, UINT64_MAX);
+  return connection->advance_acknowledged_sequence(*connection->held_calls, UINT64_MAX);
 }
 
 void HeldCallQueue::mark_resolvable(std::uint64_t connection_id) {

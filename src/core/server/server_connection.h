@@ -23,7 +23,8 @@ struct HeldCallState {
   HeldCallState(const HeldCallState&) = delete;
   HeldCallState& operator=(const HeldCallState&) = delete;
   ~HeldCallState() {
-    if (holder != nullptr) holder->handle_connection_end(connection_id, is_close_final);
+    if (holder != nullptr)
+      holder->handle_connection_end(connection_id, is_close_final, acknowledged_sequence);
   }
 
   AckQueue acks;
@@ -58,6 +59,15 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// Returns about what the connection holds of max_server_memory_bytes, apart from large messages.
   std::size_t count_small_bytes() const {
     return window.get_retained_bytes() + side_table.count_small_bytes();
+  }
+
+  /// The watermark passes a call once the side table has it. Continuing from the previous result visits each
+  /// entry of another method once, however long its handler runs.
+  std::uint64_t advance_acknowledged_sequence(HeldCallState& state, std::uint64_t max_sequence) {
+    std::uint64_t& sequence = state.acknowledged_sequence;
+    const std::uint64_t end = std::min(window.get_watermark(), max_sequence);
+    if (sequence < end) sequence = side_table.find_first_holdable({sequence, end});
+    return sequence;
   }
 
   /// Returns null unless acks wait for held calls.

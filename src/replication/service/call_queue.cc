@@ -246,15 +246,18 @@ bool CallQueue::try_add_record(const Binding& binding, CallKind kind, RecordKind
   return true;
 }
 
+bool CallQueue::try_add_acknowledgement(Binding& binding, std::uint64_t sequence) {
+  const RunHeader run{sequence, sequence};
+  if (sequence <= binding.acknowledged_sequence ||
+      !try_add_record(binding, CallKind::kAcknowledge, RecordKind::kCalls, std::as_bytes(std::span(&run, 1))))
+    return false;
+  binding.acknowledged_sequence = sequence;
+  return true;
+}
+
 void CallQueue::log_acknowledgements() {
-  for (auto& [connection_id, binding] : bindings_) {
-    const std::uint64_t sequence = socket_.find_acknowledged_sequence(connection_id);
-    const RunHeader run{sequence, sequence};
-    if (sequence > binding.acknowledged_sequence &&
-        try_add_record(binding, CallKind::kAcknowledge, RecordKind::kCalls,
-                       std::as_bytes(std::span(&run, 1))))
-      binding.acknowledged_sequence = sequence;
-  }
+  for (auto& [connection_id, binding] : bindings_)
+    try_add_acknowledgement(binding, socket_.find_acknowledged_sequence(connection_id));
   finish_batch();
 }
 
@@ -439,7 +442,8 @@ void CallQueue::bind_connection(ServerCall& call) {
   call.respond(encode_client_message(response));
 }
 
-void CallQueue::handle_connection_end(std::uint64_t connection_id, bool is_final) {
+void CallQueue::handle_connection_end(std::uint64_t connection_id, bool is_final,
+                                      std::uint64_t acknowledged_sequence) {
   cached_connection_id_.reset();
   const auto node = bindings_.extract(connection_id);
   if (!node) return;
@@ -447,6 +451,9 @@ void CallQueue::handle_connection_end(std::uint64_t connection_id, bool is_final
   // lets the connection expire.
   if (is_final && try_add_record(node.mapped(), CallKind::kExpire, RecordKind::kExpire, {}))
     return finish_batch();
+  // Rounds start only with entry version 2, which an acknowledgement needs.
+  if (acknowledgement_round_ > 0 && try_add_acknowledgement(node.mapped(), acknowledged_sequence))
+    finish_batch();
   context_.report_detached_handle(node.mapped().handle);
 }
 

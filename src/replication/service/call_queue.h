@@ -44,7 +44,8 @@ class CallQueue final : public crpc::detail::CallHolder {
 
   void finish_batch() override;
   void send_answers() override;
-  void handle_connection_end(std::uint64_t connection_id, bool is_final) override;
+  void handle_connection_end(std::uint64_t connection_id, bool is_final,
+                             std::uint64_t acknowledged_sequence) override;
 
  private:
   /// The last three stand for a query or a record without a call.
@@ -119,6 +120,7 @@ class CallQueue final : public crpc::detail::CallHolder {
                      ByteView body, std::uint32_t max_response_bytes = 0);
   /// Adds a record that no call waits for. Returns false if the binding is outdated or the ring is busy.
   bool try_add_record(const Binding& binding, CallKind kind, RecordKind record_kind, ByteView body);
+  bool try_add_acknowledgement(Binding& binding, std::uint64_t sequence);
   /// Only the next command of a connection would otherwise free its completion records.
   void log_acknowledgements();
   void hold_call(ServerCall& call, QueuedCall queued_call) noexcept;

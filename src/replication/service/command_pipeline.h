@@ -49,7 +49,7 @@ class CommandPipeline {
   /// Passes the waiting batches to consensus if they are due.
   void gather_batches(TimePoint now, LogTime wall_time);
   /// States the highest version that all members apply. The version of entries never decreases.
-  void set_entry_version(std::uint64_t version) { entry_version_ = version; }
+  void set_entry_version(std::uint64_t version) { entry_version_ = state_.select_entry_version(version); }
   /// True if several entries are in flight, and the recent commands cost more to send than to apply.
   bool has_large_command_load() const;
   /// Lets the sockets refuse the calls that would be late.

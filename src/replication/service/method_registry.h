@@ -28,6 +28,8 @@ struct ReplicatedMethod {
   bool is_always_command = false;
   /// Another member has not registered the method, and would stop at its command. The log thread sets it.
   mutable std::atomic<bool> is_unknown_to_peer{false};
+  /// This process has applied a command of the method. Only the log thread uses it.
+  mutable bool was_applied = false;
 };
 
 inline constexpr std::string_view kUnknownToPeerMessage =

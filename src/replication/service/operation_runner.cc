@@ -71,12 +71,14 @@ inline void OperationRunner::run_operation(const OperationReader& reader) {
 }
 
 void OperationRunner::check_registration(MethodId method) {
-  if (!methods_.contains(method)) {
+  const auto entry = methods_.find(method);
+  if (entry == methods_.end()) {
     throw Error(fmt::format(
         "the log has a command of method {0} ({0:#x}), which this replica has not registered: run a release "
         "of the application that has it",
         method));
   }
+  entry->second->was_applied = true;
   registered_methods_[method % registered_methods_.size()] = method;
 }
 

@@ -71,7 +71,7 @@ void PeerMonitor::request_reports() {
                           if (reader.is_truncated()) return;
                           if (const auto link = links_.find(id); link != links_.end())
                             link->second = {0, report.silent_member_ids.value_or(std::vector<MemberId>())};
-                          if (report.profile) releases_.record_profile(address, std::move(*report.profile));
+                          releases_.record_profile(address, std::exchange(report.profile, std::nullopt));
                           if (report.epoch == 0) return;
                           reports_[address] = std::move(report);
                           has_new_report_ = true;

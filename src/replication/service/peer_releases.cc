@@ -18,8 +18,13 @@ void PeerReleases::set_members(std::vector<Member> members) {
   update_limits();
 }
 
-void PeerReleases::record_profile(const Address& address, ReleaseProfile profile) {
-  entries_[address] = {std::move(profile), round_};
+void PeerReleases::record_profile(const Address& address, std::optional<ReleaseProfile> profile) {
+  // A late answer may come from the address of a former member.
+  if (profile && std::ranges::count(members_, address, &Member::address) > 0) {
+    entries_[address] = {std::move(*profile), round_};
+  } else {
+    entries_.erase(address);
+  }
   update_limits();
 }
 
@@ -43,19 +48,21 @@ void PeerReleases::update_limits() {
   for (const Member& member : members_) {
     if (const Entry* entry = find_entry(member)) entries.push_back(entry);
   }
-  entry_version_ = entries.size() >= kReplicaCount - 1 ? kMaxEntryVersion : kFirstEntryVersion;
+  const bool has_all_profiles = entries.size() >= std::max<std::size_t>(members_.size(), kReplicaCount - 1);
+  entry_version_ = has_all_profiles ? kMaxEntryVersion : kFirstEntryVersion;
   for (const Entry* entry : entries)
     entry_version_ = std::min(entry_version_, entry->profile.max_entry_version);
   for (const auto& [id, method] : methods_) {
     std::size_t lacking_count = 0;
     bool is_recent = false;
-    for (const Entry* entry : entries) {
-      if (std::ranges::binary_search(entry->profile.methods, id)) continue;
+    // The methods of a restarted member are those of its previous process, until it reports its own.
+    for (const auto& [address, entry] : entries_) {
+      if (std::ranges::binary_search(entry.profile.methods, id)) continue;
       ++lacking_count;
-      is_recent |= entry->round + 1 >= round_;
+      is_recent |= entry.round + 1 >= round_;
     }
-    // One member that has stopped already, such as at a command of this method, blocks nothing.
-    const bool is_unknown = is_recent || lacking_count > 1;
+    // One silent member may have stopped at an earlier command of this method, and then blocks nothing.
+    const bool is_unknown = is_recent || lacking_count > (method->was_applied ? 1U : 0U);
     if (method->is_unknown_to_peer != is_unknown) method->is_unknown_to_peer = is_unknown;
   }
 }

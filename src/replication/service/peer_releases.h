@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "crpc/replication/configuration_store.h"
@@ -29,9 +30,9 @@ class PeerReleases {
   ReleaseProfile make_own_profile() const;
 
   // Each of these three updates get_entry_version and ReplicatedMethod::is_unknown_to_peer.
-  /// `members` are the other two.
+  /// `members` are the other two, or all three once this replica has been moved.
   void set_members(std::vector<Member> members);
-  void record_profile(const Address& address, ReleaseProfile profile);
+  void record_profile(const Address& address, std::optional<ReleaseProfile> profile);
   /// A profile is recent in the round in which it has arrived, and in the next.
   void start_round();
 

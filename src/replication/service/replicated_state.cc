@@ -120,6 +120,24 @@ inline std::int64_t ReplicatedState::compute_room(const CompletionRecords& recor
                            subtract(kMaxRecordBytes, total_bytes)));
 }
 
+ByteView ReplicatedState::select_small_commands(ByteView operations, std::size_t record_bytes) const {
+  std::size_t selected_bytes = 0;
+  for (OperationReader reader(operations); reader.read_operation();) {
+    const auto end_offset =
+        static_cast<std::size_t>(reader.input.data() + reader.input.size() - operations.data());
+    if (record_bytes + end_offset > kMinRecordBytes || large_result_methods_.contains(reader.method)) break;
+    selected_bytes = end_offset;
+  }
+  return operations.first(selected_bytes);
+}
+
+void ReplicatedState::record_large_results(ByteView operations, ByteView results) {
+  FieldReader fields(results);
+  for (OperationReader reader(operations); reader.read_operation();) {
+    if (read_result(fields).payload.size() > kMinRecordBytes) large_result_methods_.insert(reader.method);
+  }
+}
+
 void ReplicatedState::reject_commands(ByteView operations, std::uint32_t error_code, std::string_view message,
                                       ByteBuffer& results) {
   const std::size_t offset = results.size();
@@ -153,19 +171,29 @@ void ReplicatedState::apply_calls(ConnectionHandle handle, FieldReader body, Byt
   records.acknowledge_calls(run.acknowledged_sequence);
   rules.room_bytes = compute_room(records);
   rules.limits_messages = has_limits;
+  const std::size_t total_bytes = charged_bytes_ + records.get_charged_size();
+  if (!large_result_methods_.empty() && total_bytes <= kLargeResultRecordBytes) [[unlikely]]
+    large_result_methods_.clear();
+  const bool uses_reserve = total_bytes > kSharedRecordBytes && has_limits;
   const std::size_t offset = results.size();
-  const AppliedRun applied = runner_.apply_commands(operations, rules, results, checksum_);
+  const AppliedRun applied = runner_.apply_commands(
+      uses_reserve ? select_small_commands(operations, records.get_charged_size()) : operations, rules,
+      results, checksum_);
   if (applied.operation_bytes > 0) [[likely]] {
     records.store_run(run.first_sequence, applied.sequence_count, operations.first(applied.operation_bytes),
                       results.get_view().subspan(offset), applied.has_failure);
   }
   add_sizes(records);
+  if (charged_bytes_ > kLargeResultRecordBytes && has_limits) [[unlikely]]
+    record_large_results(operations.first(applied.operation_bytes), results.get_view().subspan(offset));
   if (applied.operation_bytes < operations.size()) [[unlikely]] {
-    reject_commands(operations.subspan(applied.operation_bytes), 0,
-                    fmt::format("the connection has {} bytes of unacknowledged commands and results, and all "
-                                "connections together have {}, of at most {}",
-                                records.get_charged_size(), charged_bytes_, kMaxRecordBytes),
-                    results);
+    reject_commands(
+        operations.subspan(applied.operation_bytes), 0,
+        fmt::format("the connection has {} bytes of unacknowledged commands and results, and all "
+                    "connections together have {}, of at most {}; the bytes above {} are reserved for small "
+                    "commands with small results",
+                    records.get_charged_size(), charged_bytes_, kMaxRecordBytes, kSharedRecordBytes),
+        results);
   }
 }
 
@@ -265,6 +293,10 @@ void ReplicatedState::write_snapshot(SnapshotWriter& writer) const {
     writer.write_message(static_cast<std::uint8_t>(connection.is_fenced));
     connection.records.write_snapshot(writer);
   }
+  if (entry_version_ > kFirstEntryVersion) {
+    writer.write_message(std::uint64_t{large_result_methods_.size()});
+    for (const std::uint64_t method : large_result_methods_) writer.write_message(method);
+  }
   state_machine_.write_snapshot(writer);
 }
 
@@ -282,6 +314,11 @@ void ReplicatedState::read_snapshot(SnapshotReader& reader, std::uint64_t entry_
     connection.is_fenced = reader.read_message<std::uint8_t>() != 0;
     connection.records.read_snapshot(reader);
     add_sizes(connection.records);
+  }
+  large_result_methods_.clear();
+  if (entry_version_ > kFirstEntryVersion) {
+    for (auto count = reader.read_message<std::uint64_t>(); count > 0; --count)
+      large_result_methods_.insert(reader.read_message<std::uint64_t>());
   }
   state_machine_.read_snapshot(reader);
 }

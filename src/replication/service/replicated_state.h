@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -14,10 +15,12 @@ namespace crpc::replication::detail {
 /// entries.
 class ReplicatedState {
  public:
-  /// Every command is rejected while the completion records have over kMaxRecordBytes, and that of a
-  /// connection with over kMinRecordBytes while they have over kSharedRecordBytes. Apply depends on these
-  /// values, so they are part of kMaxEntryVersion.
+  /// Every command is rejected while the completion records have over kMaxRecordBytes. The space above
+  /// kSharedRecordBytes is reserved for commands that fit into kMinRecordBytes together with their
+  /// connection's records. Above kLargeResultRecordBytes, each method gets one larger result. Apply depends
+  /// on these values, so they are part of kMaxEntryVersion.
   static constexpr std::size_t kMaxRecordBytes = std::size_t{256} << 20;
+  static constexpr std::size_t kLargeResultRecordBytes = std::size_t{224} << 20;
   static constexpr std::size_t kSharedRecordBytes = std::size_t{192} << 20;
   static constexpr std::size_t kMinRecordBytes = std::size_t{64} << 10;
 
@@ -42,6 +45,11 @@ class ReplicatedState {
 
   /// The highest version of an entry so far, whose rules apply.
   std::uint64_t get_entry_version() const { return entry_version_; }
+  /// Returns the version for new entries, if all members apply `max_version`. The records of version 1 are
+  /// unbounded, so it stays until they leave the reserve of version 2 free.
+  std::uint64_t select_entry_version(std::uint64_t max_version) const {
+    return record_bytes_ <= kSharedRecordBytes ? max_version : entry_version_;
+  }
   LogTime get_time() const { return time_; }
   std::uint64_t get_checksum() const { return checksum_.value; }
   std::size_t get_record_bytes() const { return record_bytes_; }
@@ -74,6 +82,10 @@ class ReplicatedState {
   void apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results);
   /// Returns RunRules::room_bytes.
   std::int64_t compute_room(const CompletionRecords& records) const;
+  /// Returns the first of `operations` that may use the reserved space, with `record_bytes` of their
+  /// connection.
+  ByteView select_small_commands(ByteView operations, std::size_t record_bytes) const;
+  void record_large_results(ByteView operations, ByteView results);
   void reject_commands(ByteView operations, std::uint32_t error_code, std::string_view message,
                        ByteBuffer& results);
   /// These two enclose each change of `records`.
@@ -101,6 +113,8 @@ class ReplicatedState {
   std::size_t record_bytes_ = 0;
   /// The sum of CompletionRecords::get_charged_size.
   std::size_t charged_bytes_ = 0;
+  /// These have had a result of over kMinRecordBytes since a run last found at most kLargeResultRecordBytes.
+  std::set<MethodId> large_result_methods_;
   ReportedLoss reported_loss_;
 };
 

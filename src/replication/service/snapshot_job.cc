@@ -34,7 +34,7 @@ constexpr std::size_t kChunkDataBytes = kMaxSnapshotChunkBytes - kChunkHeaderByt
 
 struct SnapshotHeader {
   std::uint64_t magic = 0x70616e7363707263;  // "crpcsnap"
-  /// ReplicatedState::get_entry_version. All versions have the same layout.
+  /// ReplicatedState::get_entry_version.
   std::uint64_t version = kFirstEntryVersion;
 };
 

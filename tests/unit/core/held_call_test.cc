@@ -33,7 +33,9 @@ class EchoHolder final : public detail::CallHolder {
       aborts_calls ? socket_.abort_call(calls_.front().id) : socket_.answer_call(calls_.front().id, respond_);
     }
   }
-  void handle_connection_end(std::uint64_t /*connection_id*/, bool /*is_final*/) override {
+  void handle_connection_end(std::uint64_t /*connection_id*/, bool /*is_final*/,
+                             std::uint64_t sequence) override {
+    acknowledged_sequence = sequence;
     ++ended_connection_count;
   }
 
@@ -238,6 +240,17 @@ TEST_F(HeldCall, AbortEndsTheConnectionAtOnceWithUnknownOutcomes) {
   EXPECT_EQ(get_holder().ended_connection_count, 1U);
   EXPECT_THAT(run_call(kEcho, "next"), HasResponse("next"));
   wait_for_empty_server();
+}
+
+TEST_F(HeldCall, CloseAcknowledgesOnlyTheCallsWhoseResponsesHaveArrived) {
+  start_service();
+  TrackedCall& call = start_call("answered");
+  start_call("held");
+  get_holder().commit_calls(1);
+  ASSERT_THAT(wait_for_completion(call), HasResponse("answered"));
+  client->stop();
+  wait_until([&] { return get_holder().ended_connection_count == 1; });
+  EXPECT_EQ(get_holder().acknowledged_sequence, get_holder().sequences.back());
 }
 
 TEST_F(HeldCall, ConnectionThatEndsFirstIsReportedAndItsCallsAreSkipped) {

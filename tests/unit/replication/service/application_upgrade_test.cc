@@ -51,6 +51,29 @@ TEST_F(ApplicationUpgradeTest, ACallOfAnOrdinaryMethodIsNotRepeatedWhereTheMetho
   EXPECT_EQ(list_items(), "");
 }
 
+TEST_F(ApplicationUpgradeTest, ACommandStaysRefusedWhileTheMemberThatLacksItIsPausedOrRestarts) {
+  start_shard();
+  configure_replica = add_command;
+  for (const std::size_t index : {0, 1}) {
+    restart_replica(index);
+    wait_until_healthy();
+  }
+  if (wait_for_primary() != 0) transfer_primary(0);
+  configure_replica = {};
+  const auto expect_refusals = [this](int call_count) {
+    for (int count = 0; count < call_count; ++count)
+      ASSERT_THAT(call_method(session, kAddedMethod, "a"), HasSubstr("has not registered"));
+  };
+  get_node(2).pause();
+  simulation.run_for(3s);
+  expect_refusals(1);
+  get_node(2).resume();
+  wait_until_healthy();
+  get_node(2).restart();
+  expect_refusals(5000);
+  wait_until_healthy();
+}
+
 class RollbackTest : public ApplicationUpgradeTest, public ::testing::WithParamInterface<const char*> {
  protected:
   std::string submit_added_command(std::string_view caller) {

@@ -21,7 +21,9 @@ using ::testing::HasSubstr;
 /// A ReplicatedState with what it needs.
 struct StateHolder {
   explicit StateHolder(std::uint64_t version = detail::kFirstEntryVersion) : entry_version(version) {
-    methods.emplace(kAppendMethod, nullptr);
+    for (const MethodId method : {kAppendMethod, kListMethod})
+      methods.emplace(
+          method, std::make_unique<detail::ReplicatedMethod>(method, PrepareCallback(), RespondCallback()));
   }
 
   /// Returns the kind of each result.
@@ -37,17 +39,18 @@ struct StateHolder {
       kinds.push_back(detail::read_result(reader).kind);
     return kinds;
   }
-  static ByteBuffer encode_command(const detail::RunHeader& run, std::string_view input) {
+  static ByteBuffer encode_command(const detail::RunHeader& run, std::string_view input,
+                                   MethodId method = kAppendMethod) {
     ByteBuffer body;
     body.append_value(run);
     body.append_value(detail::OperationHeader{static_cast<std::uint32_t>(input.size()), 0, 1});
-    body.append_value(std::uint64_t{kAppendMethod});
+    body.append_value(std::uint64_t{method});
     body.append_bytes(as_bytes(input));
     return body;
   }
   detail::ResultKind apply_command(detail::ConnectionHandle handle, const detail::RunHeader& run,
-                                   std::string_view input) {
-    return apply_record(RecordKind::kCalls, handle, encode_command(run, input).get_view()).at(0);
+                                   std::string_view input, MethodId method = kAppendMethod) {
+    return apply_record(RecordKind::kCalls, handle, encode_command(run, input, method).get_view()).at(0);
   }
   void open_connection() { apply_record(RecordKind::kOpen, 0, detail::SecretDigest{}); }
 
@@ -185,8 +188,8 @@ TEST(ReplicatedStateTest, AnEntryOfALaterFormatIsAnError) {
   EXPECT_THROW(holder.apply_record(RecordKind::kCalls, 0, as_bytes("short")), Error);
 }
 
-TEST(ReplicatedStateTest, UnacknowledgedRecordsAreBounded) {
-  StateHolder holder;
+void expect_record_limit(std::uint64_t entry_version, std::uint64_t expected_count) {
+  StateHolder holder(entry_version);
   holder.machine.command_hook = [](Operation&) { return true; };
   holder.open_connection();
   holder.open_connection();
@@ -194,11 +197,16 @@ TEST(ReplicatedStateTest, UnacknowledgedRecordsAreBounded) {
   std::uint64_t sequence = 0;
   while (holder.apply_command(1, {sequence, 0}, input) == detail::ResultKind::kSuccess)
     ASSERT_LT(++sequence, 100);
-  EXPECT_EQ(sequence, 64);
+  EXPECT_EQ(sequence, expected_count);
   EXPECT_EQ(holder.apply_command(2, {0, 0}, "other connection"), detail::ResultKind::kSuccess);
   EXPECT_EQ(holder.apply_command(1, {sequence + 1, sequence + 1}, "acknowledging"),
             detail::ResultKind::kSuccess);
   EXPECT_LT(holder.state.get_record_bytes(), 200);
+}
+
+TEST(ReplicatedStateTest, UnacknowledgedRecordsAreBounded) {
+  expect_record_limit(detail::kFirstEntryVersion, 64);
+  expect_record_limit(detail::kMaxEntryVersion, 48);
 }
 
 constexpr std::size_t kMaxRecordBytes = detail::ReplicatedState::kMaxRecordBytes;
@@ -231,12 +239,64 @@ TEST(ReplicatedStateTest, RecordsExceedTheirLimitByAtMostOneCommand) {
     applied_count += std::ranges::count(kinds, detail::ResultKind::kSuccess);
     ASSERT_LT(holder.state.get_record_bytes(), kMaxRecordBytes + kLargeResultBytes);
   }
-  EXPECT_EQ(applied_count, kMaxRecordBytes / kLargeResultBytes);
+  EXPECT_EQ(applied_count, detail::ReplicatedState::kLargeResultRecordBytes / kLargeResultBytes);
   EXPECT_EQ(holder.statistics.commands_applied, applied_count);
   EXPECT_EQ(holder.apply_command(20, {4, 4}, "x"), detail::ResultKind::kRejection);
   const detail::RunHeader acknowledgement{4, 4};
   holder.apply_record(RecordKind::kCalls, 1, std::as_bytes(std::span(&acknowledgement, 1)));
   EXPECT_EQ(holder.apply_command(20, {5, 5}, "x"), detail::ResultKind::kSuccess);
+}
+
+TEST(ReplicatedStateTest, SmallCommandsOfManyConnectionsStopAtTheLimit) {
+  StateHolder holder(detail::kMaxEntryVersion);
+  holder.machine.command_hook = [](Operation& /*command*/) { return true; };
+  const std::string input(60 << 10, 'x');
+  for (detail::ConnectionHandle handle = 1; handle <= kMaxRecordBytes / input.size() + 10; ++handle) {
+    holder.open_connection();
+    holder.apply_command(handle, {}, input);
+  }
+  EXPECT_GT(holder.state.get_record_bytes(), kMaxRecordBytes);
+  EXPECT_LT(holder.state.get_record_bytes(), kMaxRecordBytes + (64 << 10));
+}
+
+TEST(ReplicatedStateTest, LargeCommandsOfManyConnectionsLeaveRoomForSmallOnes) {
+  StateHolder holder(detail::kMaxEntryVersion);
+  holder.machine.command_hook = [](Operation& /*command*/) { return true; };
+  const std::string input(7 << 20, 'x');
+  for (detail::ConnectionHandle handle = 1; handle <= 40; ++handle) {
+    holder.open_connection();
+    holder.apply_command(handle, {}, input);
+  }
+  EXPECT_LT(holder.state.get_record_bytes(), detail::ReplicatedState::kSharedRecordBytes + input.size());
+  EXPECT_EQ(holder.apply_command(40, {1, 1}, "x"), detail::ResultKind::kSuccess);
+}
+
+TEST(ReplicatedStateTest, LargeResultsOfManyConnectionsLeaveRoomForOtherMethodsAlsoAfterASnapshot) {
+  StateHolder holder(detail::kMaxEntryVersion);
+  holder.machine.command_hook = set_large_result;
+  for (detail::ConnectionHandle handle = 1; handle <= 40; ++handle) {
+    holder.open_connection();
+    holder.apply_command(handle, {}, "x");
+  }
+  StateHolder recipient(detail::kMaxEntryVersion);
+  ASSERT_EQ(recipient.read_snapshot(holder.write_snapshot()), "");
+  for (StateHolder* replica : {&holder, &recipient}) {
+    replica->machine.command_hook = [](Operation& /*command*/) { return true; };
+    EXPECT_EQ(replica->apply_command(40, {1, 1}, "x"), detail::ResultKind::kRejection);
+    EXPECT_EQ(replica->apply_command(40, {2, 2}, "x", kListMethod), detail::ResultKind::kSuccess);
+    replica->apply_record(RecordKind::kExpire, 1, {});
+    EXPECT_EQ(replica->apply_command(40, {3, 3}, "x"), detail::ResultKind::kSuccess);
+  }
+}
+
+TEST(ReplicatedStateTest, TheEntryVersionRisesOnlyWhileTheReserveIsFree) {
+  StateHolder holder;
+  holder.machine.command_hook = set_large_result;
+  holder.open_connection();
+  holder.apply_record(RecordKind::kCalls, 1, encode_run({}, 25, "x").get_view());
+  EXPECT_EQ(holder.state.select_entry_version(detail::kMaxEntryVersion), detail::kFirstEntryVersion);
+  holder.apply_record(RecordKind::kExpire, 1, {});
+  EXPECT_EQ(holder.state.select_entry_version(detail::kMaxEntryVersion), detail::kMaxEntryVersion);
 }
 
 TEST(ReplicatedStateTest, TheResultsOfARunWithoutAConnectionAreBounded) {
