@@ -15,6 +15,6 @@ decreases; a snapshot carries it. Admission cannot do this job, because it knows
 
 **Cost.** The script now peaks at 264 MiB. Apply alone, in a loop on a loaded host, took 11.9 to 12.9 ns per command in runs of 16, against 10.3 to 11.7 ns, in
 three alternating runs. Version 0.2.0 cannot rejoin an upgraded shard. Crashed clients that hold 256 MiB make the shard refuse all commands until their records
-expire; dropping those instead would break the promise of a true outcome.
+expire; dropping those instead would break the promise of a true outcome. [A later fix](exited-old-clients-block-all-commands.md) keeps room for small commands.
 
 **Tests.** `RecordsExceedTheirLimitByAtMostOneCommand`, `TheResultsOfARunWithoutAConnectionAreBounded`, `ABurstOfLargeResultsStaysWithinTheLimitAndFinishes`.

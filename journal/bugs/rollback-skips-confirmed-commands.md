@@ -13,7 +13,7 @@ new, and runs as printed.
 
 That rule alone would let one early call of a new command stop both older backups. So each `PeerReport` lists the sender's methods, and the primary refuses a
 command that a member lacks. A single member's list lapses after two rounds without a report, or a replica that has stopped at the command would block it for
-the other two.
+the other two. [A later fix](restart-bypasses-method-check.md) limits that to methods that the log already has.
 
 Rejected: stopping when no `dispatch_method` has matched, which one call could do to all three; putting that fact into the checksum, which a harmless
 refactoring would change. An unregistered method of `submit_command` is therefore covered only by the checksum.

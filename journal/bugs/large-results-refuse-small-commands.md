@@ -1,0 +1,20 @@
+# Large results make a shard refuse small commands of the same method (open)
+
+**Found by** a model tester, with the script `large-results-refuse-small-commands`. It is a cost of [the hard limit of records](large-command-results-stop-all-replicas.md).
+
+**Symptom.** 45 clients each send one small command with a result of 7 MB. About a quarter of another client's calls of that method fail as `server_overloaded` during the burst, although their results are small. If the 45 clients crash, or are
+idle at a takeover, the refusals last until their records expire. Version 0.2.0 refused none of these calls, but had no bound on its memory.
+
+**Cause.** Apply must decide before a command runs. Both kinds of call have the same method, a small input and a connection without records, so any rule that admits one admits the other.
+
+| Attempt | Outcome |
+|---|---|
+| Reject only the methods that have returned large results | [Done](exited-old-clients-block-all-commands.md). Other methods keep working. The script uses one method: 106 of 360 calls failed. |
+| Admit connections whose earlier results were small | Not built: all clients of the script start with a small result, and a new client has no history. |
+| Raise the limit | Not built: it only changes the number of clients, and breaks the promised 256 MiB. |
+| Run the command, and store no large result | Not built: a takeover would lose the response of an executed command, and the results of one entry would be unbounded again. |
+| Throw from `allocate_result` | Not built: the command may have changed the state by then. |
+
+The limit stays, because without it a burst stops all three replicas, and again at each replay. A complete fix needs the application to state a result's size before Apply.
+
+**Test.** `KnownIssueReplicaMemoryTest.LargeResultsOfManyClientsDoNotBlockSmallCommandsOfTheirMethod`, an expected failure.
