@@ -231,8 +231,10 @@ void AddressBalancer::move_queued_calls(const Member& source, TimePoint now) {
       const Choice choice = choose_member(Purpose::kMove, now);
       if (choice.member == nullptr) return;
       ClientSession& target = *choice.member->session;
-      // Such a target may have been silent for a moment when the call was submitted.
+      // Such a target may have been silent for a moment when the call was submitted. One that refuses calls
+      // always has a free slot, and `call` may be the retry of such a refusal.
       const bool is_target_free = !is_ordered() && choice.rank == Rank::kHealthy &&
+                                  !target.peer->failures.has_recent_failure(now) &&
                                   source.session->usage.slot_count >= source.session->slot_limit &&
                                   target.usage.slot_count + target.queued_count < target.slot_limit;
       if (choice.rank >= source_rank && !is_target_free) return;

@@ -20,6 +20,9 @@ class FailureDetector {
 
   bool is_failing() const { return is_failing_; }
   TimePoint get_failure_time() const { return failure_time_; }
+  bool has_recent_failure(TimePoint now) const {
+    return failure_time_ != TimePoint{} && now < failure_time_ + kMaxFailureAge;
+  }
 
   /// Forgets the failures of the previous server, and ignores those of calls submitted before `now`.
   void change_server(TimePoint now) {

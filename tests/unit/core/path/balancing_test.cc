@@ -224,6 +224,28 @@ TEST_F(BalancingTest, QueuedCallLeavesASlowServerWhenAnotherResumes) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("b"));
 }
 
+TEST_F(BalancingTest, QueuedRetryDoesNotReturnToTheRefusingServer) {
+  SessionOptions options = kBalancedSession;
+  options.slot_count = 1;
+  addresses.pop_back();
+  open_session(options);
+  run_load(30);
+  behaviors = {Behavior::kHold, Behavior::kHold};
+  for (int count = 0; count < 2; ++count) submit_call(kCustom, "a", {.timeout = 10s});
+  simulation.run_for(1ms);
+  ASSERT_EQ(deferred_calls.size(), 2U);
+  deferred_calls.front().respond(as_bytes("a"));
+  behaviors = {Behavior::kRefuse, Behavior::kRefuse};
+  arrival_counts = {};
+  session = make_retrying_session(session, {.max_attempts = 2});
+  const TrackedCall& call = submit_call(kCustom, "b");
+  simulation.run_for(100ms);
+  EXPECT_EQ(arrival_counts[0] + arrival_counts[1], 1);
+  behaviors = {};
+  deferred_calls.back().respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("b"));
+}
+
 TEST_F(BalancingTest, NewCallsFollowTheAddressesOfTheName) {
   const MutableServerName name({addresses[0], addresses[1]});
   session = client->get_endpoint().open_session(name, kBalancedSession);
