@@ -9,6 +9,8 @@
 #include <atomic>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <deque>
+#include <utility>
 
 #include "core/path/name_state.h"
 #include "transport/lookup_error.h"
@@ -38,29 +40,78 @@ void prevent_module_unloading() {
   if (dladdr(&kModuleMarker, &module) != 0) dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
 }
 
-class SystemResolver final : public detail::Resolver {
+/// Runs the lookups of one ServerName. A thread that takes a lookup starts the next thread, so the caller
+/// does not pay for one per entry, and a blocked lookup delays no other.
+class SystemResolver final : public detail::Resolver, public std::enable_shared_from_this<SystemResolver> {
  public:
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
   void start_lookup(const std::string& name, const Callback& callback) override {
-    try {
-      // getaddrinfo cannot be cancelled, so no destructor waits for the thread.
-      detail::start_thread("crpc-resolver", [name, callback] { callback(run_lookup(name)); }).detach();
-    } catch (const std::exception&) {
-      callback({});
-    }
+    Lock lock(detail::NameState::get_mutex());
+    if (state_.process.is_inherited()) state_ = State();
+    state_.queue.push_back({name, callback});
+    add_thread(std::move(lock));
   }
 
  private:
+  using Lock = std::unique_lock<std::mutex>;
+  struct Lookup {
+    std::string name;
+    Callback callback;
+  };
+  struct State {
+    detail::ForkDetector process;
+    std::deque<Lookup> queue;
+    std::size_t thread_count = 0;
+    bool is_thread_starting = false;
+  };
+
+  /// Each thread holds a socket while the DNS server is silent.
+  static constexpr std::size_t kMaxThreadCount = 64;
+
+  /// Starts a thread if the queue needs one. The queued lookups fail if no thread can run them.
+  void add_thread(Lock lock) {
+    if (state_.queue.empty() || state_.is_thread_starting || state_.thread_count == kMaxThreadCount) return;
+    state_.is_thread_starting = true;
+    lock.unlock();
+    try {
+      // getaddrinfo cannot be cancelled, so no destructor waits for the thread.
+      detail::start_thread("crpc-resolver", [self = shared_from_this()] { self->run_queue(); }).detach();
+    } catch (const std::exception&) {
+      std::deque<Lookup> failed_lookups;
+      lock.lock();
+      state_.is_thread_starting = false;
+      if (state_.thread_count == 0) failed_lookups.swap(state_.queue);
+      lock.unlock();
+      for (const Lookup& lookup : failed_lookups) lookup.callback({});
+    }
+  }
+
+  void run_queue() {
+    adopt_process_affinity();
+    Lock lock(detail::NameState::get_mutex());
+    state_.is_thread_starting = false;
+    ++state_.thread_count;
+    for (; !state_.queue.empty(); lock = Lock(detail::NameState::get_mutex())) {
+      const Lookup lookup = std::move(state_.queue.front());
+      state_.queue.pop_front();
+      add_thread(std::exchange(lock, Lock()));
+      lookup.callback(run_lookup(lookup.name));
+    }
+    --state_.thread_count;
+  }
+
   /// Returns no address if the lookup fails.
   static std::vector<Address> run_lookup(const std::string& name) {
-    adopt_process_affinity();
     try {
       return Address::resolve_all(name);
     } catch (const std::exception&) {
       return {};
     }
   }
+
+  /// The mutex of NameState guards it, because `fork` holds that mutex.
+  State state_;
 };
 
 void check_not_empty(const std::vector<Address>& addresses) {
@@ -97,6 +148,7 @@ ServerName ServerName::resolve(std::string_view text) {
   std::vector<std::string> texts;
   boost::algorithm::split(texts, text, [](char character) { return character == ','; });
   std::vector<std::shared_ptr<detail::NameState>> entries;
+  const auto resolver = std::make_shared<SystemResolver>();
   std::string lookup_error;
   bool has_host_name = false;
   for (const std::string& padded_text : texts) {
@@ -112,8 +164,8 @@ ServerName ServerName::resolve(std::string_view text) {
     }
     const bool is_host_name = !detail::is_ip_literal(entry_text);
     has_host_name |= is_host_name;
-    entries.push_back(std::make_shared<detail::NameState>(
-        entry_text, std::move(addresses), is_host_name ? std::make_shared<SystemResolver>() : nullptr));
+    entries.push_back(std::make_shared<detail::NameState>(entry_text, std::move(addresses),
+                                                          is_host_name ? resolver : nullptr));
   }
   const auto state = detail::NameState::make_list(
       boost::algorithm::to_lower_copy(std::string(text), std::locale::classic()), std::move(entries));

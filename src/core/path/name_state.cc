@@ -1,6 +1,7 @@
 #include "core/path/name_state.h"
 
 #include <algorithm>
+#include <set>
 
 namespace crpc::detail {
 
@@ -16,9 +17,10 @@ std::shared_ptr<NameState> NameState::make_list(std::string text,
 
 void NameState::join_entries() {
   std::vector<Address> addresses;
+  std::set<Address> seen_addresses;
   for (const auto& entry : entries_) {
     for (const Address& address : entry->addresses_) {
-      if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+      if (seen_addresses.insert(address).second) addresses.push_back(address);
     }
   }
   addresses_ = std::move(addresses);
@@ -51,28 +53,43 @@ void NameState::add_listener(const std::shared_ptr<const Listener>& listener) {
 }
 
 void NameState::start_refresh(Duration min_interval) {
-  for (const auto& entry : entries_) entry->start_refresh(min_interval);
-  if (!resolver_) return;
-  Lock lock(mutex);
-  if (resolver_->get_time() < lookup_time_ + min_interval || !can_start_lookup()) return;
-  const Resolver::Callback callback = [self = shared_from_this(),
-                                       number = started_number_ + 1](std::vector<Address> addresses) {
-    self->finish_lookup(number, std::move(addresses));
-  };
-  ++started_number_;
-  ++running_count_;
-  lookup_time_ = resolver_->get_time();
-  lock.unlock();
-  resolver_->start_lookup(text_, callback);
+  std::vector<std::pair<NameState*, std::uint64_t>> lookups;
+  {
+    const Lock lock(mutex);
+    const bool allows_overlap = count_entry_lookups() < kMaxOverlappingListLookups;
+    const auto add_lookup_if_due = [&](NameState& name) {
+      if (!name.resolver_) return;
+      const TimePoint now = name.resolver_->get_time();
+      if (now < name.lookup_time_ + min_interval || !name.can_start_lookup(allows_overlap)) return;
+      lookups.emplace_back(&name, name.started_number_ + 1);
+      ++name.started_number_;
+      ++name.running_count_;
+      name.lookup_time_ = now;
+    };
+    add_lookup_if_due(*this);
+    for (const auto& entry : entries_) add_lookup_if_due(*entry);
+  }
+  for (const auto& [name, lookup_number] : lookups) {
+    name->resolver_->start_lookup(name->text_, [self = name->shared_from_this(),
+                                                number = lookup_number](std::vector<Address> addresses) {
+      self->finish_lookup(number, std::move(addresses));
+    });
+  }
 }
 
-bool NameState::can_start_lookup() {
+std::uint32_t NameState::count_entry_lookups() const {
+  std::uint32_t lookup_count = 0;
+  for (const auto& entry : entries_) lookup_count += entry->running_count_;
+  return lookup_count;
+}
+
+bool NameState::can_start_lookup(bool allows_overlap) {
   if (lookup_process_.is_inherited()) {
     lookup_process_ = ForkDetector();
     running_count_ = 0;
   }
   if (running_count_ == 0) return true;
-  return running_count_ < kMaxRunningLookups &&
+  return allows_overlap && running_count_ < kMaxRunningLookups &&
          (ended_number_ == started_number_ || resolver_->get_time() >= lookup_time_ + kSlowLookupDuration);
 }
 
@@ -80,13 +97,17 @@ void NameState::finish_lookup(std::uint64_t lookup_number, std::vector<Address> 
   const std::shared_ptr<NameState> list = list_.lock();
   const Lock lock(mutex);
   --running_count_;
+  bool has_changed = false;
   if (!addresses.empty() && lookup_number > succeeded_number_) {
+    has_changed = addresses != addresses_;
     succeeded_number_ = lookup_number;
     addresses_ = std::move(addresses);
   }
   ended_number_ = std::max(ended_number_, lookup_number);
   if (lookup_number == started_number_) lookup_time_ = resolver_->get_time();
-  list ? list->join_entries() : notify_listeners();
+  if (!list) return notify_listeners();
+  if (has_changed) return list->join_entries();
+  if (list->count_entry_lookups() == 0) list->notify_listeners();
 }
 
 void NameState::notify_listeners() {

@@ -34,8 +34,8 @@ class Resolver {
 /// What the copies of a ServerName share. Thread-safe.
 class NameState : public std::enable_shared_from_this<NameState> {
  public:
-  /// Runs on any thread after each lookup and each replacement of the addresses, once there are any. It must
-  /// not block or use the name.
+  /// Runs on any thread after each refresh and each change or replacement of the addresses, once there are
+  /// any. It must not block or use the name.
   using Listener = std::function<void()>;
 
   /// Bounds the load on the resolver, however many endpoints share the name.
@@ -44,6 +44,9 @@ class NameState : public std::enable_shared_from_this<NameState> {
   static constexpr Duration kSlowLookupDuration = std::chrono::seconds(1);
   /// Each holds a thread of the system's resolver.
   static constexpr std::uint32_t kMaxRunningLookups = 4;
+  /// While a list has this many unfinished lookups, no entry gets a second one. That leaves the threads of
+  /// its resolver to the other entries.
+  static constexpr std::uint32_t kMaxOverlappingListLookups = 16;
 
   /// `resolver` is null unless `text` has a host name, whose lookup has just returned `addresses`.
   NameState(std::string text, std::vector<Address> addresses, std::shared_ptr<Resolver> resolver,
@@ -95,9 +98,10 @@ class NameState : public std::enable_shared_from_this<NameState> {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
-  /// These three need `mutex`.
+  /// These four need `mutex`.
   void join_entries();
-  bool can_start_lookup();
+  std::uint32_t count_entry_lookups() const;
+  bool can_start_lookup(bool allows_overlap);
   void notify_listeners();
   void finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses);
 

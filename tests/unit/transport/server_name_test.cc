@@ -9,10 +9,13 @@
 #include <atomic>
 #include <thread>
 
+#include "core/path/name_state.h"
+
 namespace {
 
 constinit std::atomic<const char*> moving_host_ip{"127.0.0.1"};
 constinit std::atomic<bool> is_slow_host_blocked{false};
+constinit std::atomic<int> slow_lookup_count{0};
 
 }  // namespace
 
@@ -21,6 +24,7 @@ extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo
   const std::string_view name = host != nullptr ? host : "";
   if (name == "moving.invalid") host = moving_host_ip;
   if (name == "slow.invalid") {
+    ++slow_lookup_count;
     is_slow_host_blocked.wait(true);
     host = "127.0.0.9";
   }
@@ -49,6 +53,33 @@ TEST(ServerNameLookupTest, BlockedLookupDelaysNoOtherEntry) {
   }
   is_slow_host_blocked = false;
   is_slow_host_blocked.notify_all();
+}
+
+TEST(ServerNameLookupTest, LongListUsesFewThreadsAndNotifiesOnce) {
+  using namespace std::chrono_literals;
+  constexpr int kEntryCount = 300;
+  constexpr int kMaxThreadCount = 64;
+  std::string text = "slow.invalid:1";
+  for (int port = 2; port <= kEntryCount; ++port) text += ",slow.invalid:" + std::to_string(port);
+  const ServerName name = ServerName::resolve(text);
+  detail::NameState& state = *detail::NameState::find_state(name);
+  const std::uint64_t version = state.get_version();
+  const auto wait_until = [](const auto& condition) {
+    for (const auto deadline = std::chrono::steady_clock::now() + 30s;
+         !condition() && std::chrono::steady_clock::now() < deadline;)
+      std::this_thread::sleep_for(1ms);
+  };
+  const int initial_count = slow_lookup_count;
+  is_slow_host_blocked = true;
+  state.start_refresh(Duration::zero());
+  wait_until([&] { return slow_lookup_count - initial_count >= kMaxThreadCount; });
+  std::this_thread::sleep_for(50ms);  // Excess threads would start meanwhile.
+  EXPECT_EQ(slow_lookup_count - initial_count, kMaxThreadCount);
+  is_slow_host_blocked = false;
+  is_slow_host_blocked.notify_all();
+  wait_until([&] { return state.get_version() != version; });
+  EXPECT_EQ(slow_lookup_count - initial_count, kEntryCount);
+  EXPECT_EQ(state.get_version(), version + 1);
 }
 
 }  // namespace
