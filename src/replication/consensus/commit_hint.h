@@ -28,15 +28,14 @@ class CommitHint {
   /// checkpoint, which can be far behind. `record` may be null.
   std::optional<LogIndex> find_commit_index(const ShardRecord* record) const {
     const ReplicatedLog& log = process_.log;
-    bool is_known = process_.storage == nullptr || has_learned_commit();
-    LogIndex index = log.get_commit_index();
-    for (const LogPosition& position : {position_.value_or(LogPosition{}),
-                                        record != nullptr ? get_commit_position(*record) : LogPosition{}}) {
-      if (position.index == 0 || !log.contains(position)) continue;
-      is_known = true;
-      index = std::max(index, position.index);
-    }
-    return is_known ? std::optional(index) : std::nullopt;
+    const auto find_index = [&](const LogPosition& position) {
+      return log.contains(position) ? position.index : 0;
+    };
+    const LogIndex hint_index = position_ ? find_index(*position_) : 0;
+    // A record can be arbitrarily old, so its position only raises a recent index.
+    if (process_.storage != nullptr && !has_learned_commit() && hint_index == 0) return std::nullopt;
+    return std::max({log.get_commit_index(), hint_index,
+                     record != nullptr ? find_index(get_commit_position(*record)) : 0});
   }
 
  private:

@@ -8,7 +8,7 @@
 namespace crpc::replication::detail {
 
 /// The file with the position of LogStorage::save_commit_hint. It is overwritten in place and only sometimes
-/// synced, because an older or a torn one does no harm. Errors are as for File.
+/// synced, because a slightly older or a torn one does no harm. Errors are as for File.
 class CommitHintFile {
  public:
   /// `files` outlives this object.
@@ -21,6 +21,13 @@ class CommitHintFile {
     file->read_bytes(0, std::as_writable_bytes(std::span(&hint, 1)));
     const LogPosition position{hint.epoch, hint.index};
     return hint.checksum == make_hint(position).checksum ? std::optional(position) : std::nullopt;
+  }
+
+  /// Durably discards the position.
+  void remove_file() {
+    if (!files_.open_file(kName, OpenMode::kRead)) return;
+    files_.remove_file(kName);
+    files_.sync_directory();
   }
 
   void write_position(const LogPosition& position) {

@@ -37,8 +37,10 @@ class DataDirectory final : public LogStorage {
     const StoredState state = replayed.segments.state;
     directory_id_ = replayed.segments.directory_id;
     segment_writer_.emplace(*files_, std::move(replayed.segments), segment_bytes);
-    marker_.emplace(*files_);
     commit_hint_file_.emplace(*files_, directory_id_);
+    // That release does not update the file, which is left from before a rollback.
+    if (InstanceMarker::is_of_previous_release(*files_)) commit_hint_file_->remove_file();
+    marker_.emplace(*files_);
     recovered_log_ = {directory_id_,
                       marker_->get_id(),
                       {state.cluster_id, state.shard_index},
@@ -211,6 +213,7 @@ class DataDirectory final : public LogStorage {
     durable_operation_ += group_.size();
     wake_();
     group_.clear();
+    marker_->prepare_renewal();
     for (const std::string& name : segment_writer_->prepare_next_group()) {
       post_disk_task(DiskLane::kBackground, [this, name] { files_->remove_file(name); });
     }

@@ -273,7 +273,7 @@ TEST(DataDirectory, RecordsAfterATornOneNeverReappear) {
   ModelledLog log = directory.open_log();
   log.append_entry(1, "torn");
   log.append_entry(2, "intact");
-  directory.disk.get_file_system().fail_after_operations(3);  // The sync fails.
+  directory.disk.get_file_system().fail_after_operations(2);  // The sync fails.
   directory.sync_log(log);
   log.close_storage();
   directory.disk.get_file_system().fail_after_operations(SimulatedFileSystem::kUnlimited);
@@ -317,7 +317,13 @@ TEST(DataDirectory, FullDiskIsAFinalErrorThatNamesTheFile) {
 TEST(DataDirectory, AnyChangedByteIsReportedAndChangesNoFile) {
   SimulatedDirectory directory;
   const LogModel sample = directory.write_sample();
-  const DiskImage image = directory.disk.save_image();
+  const auto save_data_files = [&] {
+    DiskImage files = directory.disk.save_image();
+    // They hold no data, and each start replaces them.
+    for (const char* name : {"marker", "marker.group", "marker.new"}) files.erase(name);
+    return files;
+  };
+  const DiskImage image = save_data_files();
   ASSERT_GE(image.size(), 4U);
   for (const auto& [name, bytes] : image) {
     for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
@@ -330,7 +336,7 @@ TEST(DataDirectory, AnyChangedByteIsReportedAndChangesNoFile) {
         continue;
       }
       ASSERT_THAT([&] { directory.open_log(); }, throws_error("damaged: simulated-disk/" + name));
-      ASSERT_EQ(directory.disk.save_image(), damaged_image);
+      ASSERT_EQ(save_data_files(), damaged_image);
     }
   }
 }
@@ -369,7 +375,7 @@ TEST(DataDirectory, FileOfAnotherDirectoryIsRefused) {
   other_directory.write_sample();
   const DiskImage image = directory.disk.save_image();
   for (const auto& [name, bytes] : other_directory.disk.save_image()) {
-    if (name.starts_with("marker")) continue;  // They are empty.
+    if (name.starts_with("marker")) continue;  // They have no header.
     DiskImage mixed_image = image;
     mixed_image.at(name) = bytes;
     directory.disk.restore_image(mixed_image);

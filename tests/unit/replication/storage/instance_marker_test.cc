@@ -44,11 +44,15 @@ TEST(InstanceId, TimesOfThePreviousReleaseKeepTheirIds) {
 
 class InstanceMarkerTest : public ::testing::Test {
  protected:
+  /// As version 0.2.0, which ignores the other file.
+  static void create_start_file(FileSystem& data_files, InstanceId id) {
+    data_files.open_file("marker", OpenMode::kCreateEmpty)->set_instance_id(id, InodeHash::kBirthTime);
+  }
   InstanceId read_id() const { return InstanceMarker(*files).get_id(); }
   std::filesystem::file_time_type get_time(const std::string& name) const {
     return std::filesystem::last_write_time(files->get_path(name));
   }
-  /// What `cp -a` does to an empty file that exists.
+  /// What `cp -a` does to a file that exists with the same contents.
   void restore_time(const std::string& name, std::filesystem::file_time_type time) const {
     std::filesystem::last_write_time(files->get_path(name), time);
   }
@@ -64,6 +68,7 @@ TEST_F(InstanceMarkerTest, CopyThatLacksOneGroupGetsAnotherIdInPlace) {
   for (int round = 0; round < 20; ++round) {
     InstanceMarker marker(*files);
     marker.renew_file();
+    marker.prepare_renewal();
     const auto backup_time = get_time("marker.group");
     marker.renew_file();
     restore_time("marker.group", backup_time);
@@ -80,6 +85,23 @@ TEST_F(InstanceMarkerTest, IdSurvivesTheLossOfEitherFile) {
     files->remove_file(name);
     EXPECT_EQ(read_id(), marker.get_id()) << name;
   }
+}
+
+TEST_F(InstanceMarkerTest, IdSurvivesAGroupFileWithTheInodeOfAnotherDirectory) {
+  create_start_file(*files, kSampleInstanceId);
+  ASSERT_EQ(read_id(), kSampleInstanceId);
+  const std::shared_ptr<FileSystem> other_files = create_directory(directory.get_path("other"));
+  create_start_file(*other_files, kSampleInstanceId + 1);
+  InstanceMarker(*other_files).renew_file();
+  std::filesystem::rename(other_files->get_path("marker.group"), files->get_path("marker.group"));
+  EXPECT_EQ(read_id(), kSampleInstanceId);
+}
+
+TEST_F(InstanceMarkerTest, IdOfThePreviousReleaseOverridesAnEarlierGroupFile) {
+  create_start_file(*files, kSampleInstanceId);
+  ASSERT_EQ(read_id(), kSampleInstanceId);
+  create_start_file(*files, kSampleInstanceId + 1);
+  EXPECT_EQ(read_id(), kSampleInstanceId + 1);
 }
 
 TEST_F(InstanceMarkerTest, CopyWithoutTheGroupFileGetsAnotherIdInPlace) {
