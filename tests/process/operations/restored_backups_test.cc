@@ -99,10 +99,21 @@ TEST_F(RestoredBackupTest, CopiesAfterACleanStopNeedARecoveryThatLosesNothing) {
   const std::uint64_t update_count = run_load();
   stop_replicas_cleanly();
   back_up_directories();
-  run_for_each_directory("rm -r $d && cp -r $d.backup $d");
+  const std::string restore_command = "rm -r $d && cp -r $d.backup $d";
+  run_for_each_directory(restore_command);
   start_replicas();
   expect_refusal("has restarted on a copy of its data directory");
   recover_shard();
+  EXPECT_EQ(count_updates(), update_count);
+
+  // The same copies now lack updates.
+  wait_until_healthy();
+  run_load();
+  stop_replicas_cleanly();
+  run_for_each_directory(restore_command);
+  start_replicas();
+  expect_refusal("has restarted on a copy of its data directory");
+  EXPECT_THAT(recover_shard().value("possible_loss", ""), HasSubstr("It has no entry of the epochs"));
   EXPECT_EQ(count_updates(), update_count);
 }
 

@@ -439,6 +439,7 @@ void FaultSchedule::restore_disk_image(std::size_t node_index) {
   if (!disk_images_[node_index]) return save_disk_image(node_index);
   if (needs_record_witness_ || (!copies_files_ && std::exchange(has_outdated_disk_, true))) return;
   shard_.print_trace("the disk of {} is outdated", get_node_name(node_index));
+  has_restored_disk_ = true;
   SimulatedDisk& disk = shard_.get_disk(node_index);
   copies_files_ ? disk.restore_image(*disk_images_[node_index])
                 : disk.roll_back_to_image(*disk_images_[node_index]);

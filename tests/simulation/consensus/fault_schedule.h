@@ -19,6 +19,8 @@ class FaultSchedule {
 
   /// Whether the store was emptied, restored, rolled back or created anew since the last record_health.
   bool has_store_lost_data() const { return has_store_lost_data_; }
+  /// Whether any disk was ever replaced by a copy or a snapshot.
+  bool has_restored_disk() const { return has_restored_disk_; }
   /// The shard is healthy and its store is current, so it tolerates another rolled-back disk or store.
   void record_health();
   void start_faults();
@@ -91,6 +93,7 @@ class FaultSchedule {
   /// tolerates one.
   bool copies_files_ = false;
   bool has_outdated_disk_ = false;
+  bool has_restored_disk_ = false;
   bool has_store_lost_data_ = false;
   /// A rollback of the store's disks goes unnoticed if no process remembers its record, so at most one
   /// process stops until it is repaired, and none loses its data.

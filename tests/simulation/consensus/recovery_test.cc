@@ -95,6 +95,18 @@ TEST_F(ShardRecoveryTest, CopiesAfterACleanStopNeedARecoveryThatLosesNothing) {
   expect_convergence();
 }
 
+TEST_F(ShardRecoveryTest, ColdStartWithOneCopySurvivesAnInterruption) {
+  options.has_disks = true;
+  start_shard();
+  stop_cleanly();
+  shard->get_disk(kA).restore_image(shard->get_disk(kA).save_image());
+  start_all_processes();
+  wait_until([&] { return shard->get_stored_record().value().epoch == 2; });
+  cut_all_power();
+  start_all_processes();
+  expect_convergence();
+}
+
 TEST_F(ShardRecoveryTest, CopiesAllowNoColdStartOnARolledBackStoreWithTheFinalFlag) {
   options.has_disks = true;
   start_shard();

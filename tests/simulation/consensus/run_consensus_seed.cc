@@ -29,6 +29,15 @@ ShardOptions draw_shard_options(FaultGenerator& random, int trace_level) {
   return options;
 }
 
+/// Whether the check compares epochs or entries without regard to their cluster, or needs every directory to
+/// join.
+bool assumes_one_history(const Violation& violation) {
+  const std::string_view text = violation.what();
+  return std::ranges::any_of(std::array{"two-primaries:", "changed-entry:", "lost-entry:", "stale-query:",
+                                        "minority:", "recovery:", "liveness:"},
+                             [&](const char* check) { return text.starts_with(check); });
+}
+
 class SeedRun {
  public:
   SeedRun(std::uint64_t seed, const ShardOptions& options)
@@ -52,8 +61,9 @@ class SeedRun {
       } while (!check_liveness() || random_.draw_event(was_recovered() ? 0.4 : 0.1));
       if (random_.draw_event(0.25)) check_store_rollback();
     } catch (const Violation& violation) {
-      // Three empty replicas have started the cluster that the operator has created anew.
-      if (!shard_.has_started_other_cluster()) result.violation = violation.what();
+      // Three empty replicas can start the cluster that the operator has created anew.
+      if (!shard_.has_started_other_cluster() || !assumes_one_history(violation))
+        result.violation = violation.what();
     } catch (const Error& error) {
       result.violation = std::string("disk: ") + error.what();
     }
@@ -125,7 +135,9 @@ class SeedRun {
       unverified_count += status.self.directory_id != member.directory_id ||
                           (process->get_id() != member.id && status.last_position < commit);
     }
-    return live_count >= 2 || (directory_count == member_count && member_count >= 2 && unverified_count <= 1);
+    // Only a restore may make a shard distrust its directories, whatever their ids and logs are.
+    const bool may_distrust = faults_->has_restored_disk() && unverified_count > 1;
+    return live_count >= 2 || (directory_count == member_count && member_count >= 2 && !may_distrust);
   }
 
   /// Whether the protocol promises to continue from `record` by itself.
