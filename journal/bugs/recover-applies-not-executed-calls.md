@@ -12,6 +12,6 @@ A restarted replica knew only its checkpoint as committed, so discarding would h
 
 **Cost.** Ten small writes and one `fdatasync` per second and busy replica, on the checkpoint thread. A recovery from a lone copy can lose the updates of its last 100 ms, or of its last second after a power loss, unless the operator keeps them.
 
-**Limits.** A replica of the previous release, or a directory that has committed nothing with this one, keeps its whole log, and the tool says so. An entry that a second process has, such as a joiner, is kept although it may not have been on a majority of the members.
+**Limits.** A replica of the previous release, or a directory that has committed nothing with this one, keeps its whole log, and the tool says so. Without a current record, [a joiner counts as a second copy](recover-counts-a-joiner.md).
 
 **Tests.** `UncommittedEntryTest`, `RecoveryKeepsAnEntryThatTwoDisksHave` and `RecoveryKeepsTheWholeLogOfTheLastEpoch` in `consensus_test`.

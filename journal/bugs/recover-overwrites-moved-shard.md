@@ -12,8 +12,8 @@ A serving primary now keeps its members, and takes over as after a handover. Wit
 
 **Guessed wrongly.** At first only a process that knew a record of its own contacted the outdated addresses. The simulator found, in 8 of 20,000 seeds, a replica that restarted on a store that was created anew and whose address was then replaced.
 
-**What remains.** If no process at a new address runs and no running one has read the newer record, nothing names those addresses. The tool then says which epochs the best copy lacks, as far as the former members remember them.
+**What remains.** If no process at a new address runs and no running one has read the newer record, nothing names those addresses. The tool then says which epochs the best copy lacks, as far as the former members remember them, and tells the operator to start any replicas at new addresses first.
 
 **Cost.** A status is about 300 bytes longer. On a shard without a current record, `status` can wait for one more timeout per round of new addresses.
 
-**Tests.** `RestartedFormerMemberLeadsTheToolToThePrimary`, `RestartedFormerMemberLeadsTheToolToTheLastBackup`, `FormerMemberRefusesARecoveryWithoutAPlan`, `ReplacedReplicaLeadsTheToolToItsCopyAfterTheStoreIsLost` and `ToolAsksTheNextMembers` in `consensus_test`, and the simulator's check `recovery`.
+**Tests.** `RestartedFormerMemberLeadsTheToolToThePrimary`, `RestartedFormerMemberLeadsTheToolToTheLastBackup`, `FormerMemberRefusesARecoveryWithoutAPlan`, `ReplacedReplicaLeadsTheToolToItsCopyAfterTheStoreIsLost`, `ToolWarnsOfAMoveThatNoRunningReplicaKnows` and `ToolAsksTheNextMembers` in `consensus_test`, and the simulator's check `recovery`.

@@ -106,6 +106,9 @@ void describe_possible_loss(const ShardReport& report, const crpc::replication::
     }
     proposal.possibly_better_copies.push_back(replica.address);
   }
+  if (!best_copy.store_error.empty())
+    text +=
+        " If the shard has moved since the store's record, first start the replicas at its new addresses.";
 }
 
 /// Whether the store proves that no primary has followed that of the last entry of `best_copy`.
@@ -114,12 +117,28 @@ bool is_last_epoch(const ShardReport& report, const crpc::replication::ReplicaSt
          best_copy.store_error.empty();
 }
 
-/// Returns the last index that `best_copy` knows to be committed, or that a second copy has.
+/// Whether `status` is of a member of `record`, or of a process with its directory or a copy of that.
+bool has_member_data(const crpc::replication::ShardRecord& record,
+                     const crpc::replication::ReplicaStatus& status) {
+  return std::ranges::any_of(record.members, [&](const crpc::replication::Member& member) {
+    return member.id == status.member_id ||
+           (member.directory_id != 0 && member.directory_id >> 32 == status.directory_id >> 32);
+  });
+}
+
+/// Returns the last index that `best_copy` knows to be committed, or that the copy of a second member has.
 std::uint64_t find_last_safe_index(const ShardReport& report,
                                    const crpc::replication::ReplicaStatus& best_copy) {
   std::uint64_t index = best_copy.known_commit_index.value_or(best_copy.commit_index);
-  for (const ReplicaReport& replica : report.replicas)
-    if (replica.status && &*replica.status != &best_copy) index = std::max(index, replica.status->last_index);
+  const bool is_record_current = report.record.epoch == report.get_epoch() && best_copy.store_error.empty();
+  for (const ReplicaReport& replica : report.replicas) {
+    if (!replica.status || &*replica.status == &best_copy) continue;
+    // Only a current record tells a joiner from a member, and version 0.2.0 states no id.
+    if (is_record_current && replica.status->member_id != 0 &&
+        !has_member_data(report.record, *replica.status))
+      continue;
+    index = std::max(index, replica.status->last_index);
+  }
   return index;
 }
 

@@ -75,6 +75,9 @@ struct ReplicaStatus {
   std::string reported_loss;
   /// As `commit_index`, but also from before a restart. Empty if it knows only its checkpoint.
   std::optional<std::uint64_t> known_commit_index;
+  /// Those of this process's Member.
+  MemberId member_id = 0;
+  DirectoryId directory_id = 0;
 };
 
 /// Calls X(name, Prometheus type, description) for each number in ReplicaStatistics.

@@ -25,6 +25,8 @@ static void write_status(MessageWriter& writer, const ReplicaStatus& status) {
   writer.write_field(status.recent_peers);
   writer.write_field(status.reported_loss);
   writer.write_field(status.known_commit_index);
+  writer.write_field(status.member_id);
+  writer.write_field(status.directory_id);
 }
 
 static bool read_status(MessageReader& reader, ReplicaStatus& status) {
@@ -38,6 +40,8 @@ static bool read_status(MessageReader& reader, ReplicaStatus& status) {
   reader.read_field(status.recent_peers);
   reader.read_field(status.reported_loss);
   reader.read_field(status.known_commit_index);
+  reader.read_field(status.member_id);
+  reader.read_field(status.directory_id);
   try {
     if (!record.empty()) status.record = decode_record(record, "in a replica's status");
   } catch (const Error&) {

@@ -82,7 +82,9 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
                        .cluster_id = source.cluster_id,
                        .record = source.record,
                        .recent_peers = source.recent_peers,
-                       .known_commit_index = source.known_commit_index};
+                       .known_commit_index = source.known_commit_index,
+                       .member_id = source.self.id,
+                       .directory_id = source.self.directory_id};
   if (source.epoch > 0) serving_.set_history({consensus_.get_cluster_id(), source.epoch});
   if (state != nullptr) reported_loss_ = state->get_reported_loss();
   if (get_recovery_generation(reported_loss_.epoch) >= get_recovery_generation(source.epoch))

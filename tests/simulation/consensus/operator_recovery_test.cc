@@ -317,6 +317,67 @@ TEST_P(UncommittedEntryTest, RecoveryDiscardsThemIfTheStoreHasLostTheLaterEpoch)
   EXPECT_EQ(propose_recovery().plan.max_index, commit_index);
 }
 
+TEST_F(OperatorRecoveryTest, RecoveryDiscardsAnEntryThatOnlyAJoinerAlsoHas) {
+  start_operated_shard();
+  const LogIndex commit_index = leave_rejected_entry_on_joiner();
+  run_for(seconds(2));
+  ASSERT_EQ(get_consensus(kD).get_last_position(), get_consensus(kA).get_last_position());
+  EXPECT_EQ(propose_recovery().plan.max_index, commit_index);
+}
+
+TEST_F(OperatorRecoveryTest, RecoveryKeepsAnEntryOfTwoMembersAfterAFailedTakeover) {
+  start_operated_shard();
+  shard->block_node(kC, 1);
+  commit_command();
+  const LogIndex index = get_status(kA).commit_index;
+  const std::vector<DiskImage> images = save_all_disks();
+  cut_all_power();
+  ShardRecord record = get_record();
+  ++record.epoch;
+  shard->get_store().connect_client(kD)->compare_and_swap(kService, get_record(), record,
+                                                          [](const StoreReply&) {});
+  run_for(milliseconds(100));
+  restart_from_copies(images);
+  run_for(seconds(2));
+  ASSERT_LT(get_status(kA).known_commit_index.value_or(0), index);
+  EXPECT_EQ(propose_recovery().confirmation, fmt::format("1:{}", index));
+}
+
+TEST_F(OperatorRecoveryTest, ToolWarnsOfAMoveThatNoRunningReplicaKnows) {
+  start_operated_shard();
+  lose_record_of_move();
+  cut_all_power();
+  for (const std::size_t node_index : {kD, kE}) cut_power(node_index);
+  shard->start_process(kA);
+  run_for(seconds(1));
+  EXPECT_THAT(propose_recovery().description, HasSubstr("If the shard has moved"));
+}
+
+class PreviousReleaseDirectoryTest : public OperatorRecoveryTest,
+                                     public ::testing::WithParamInterface<bool> {};
+
+TEST_P(PreviousReleaseDirectoryTest, RecoveryDiscardsNothingAfterAnOldCommitPosition) {
+  start_operated_shard();
+  run_for(seconds(2));
+  const Backup backup{get_record(), save_all_disks()};
+  ASSERT_GT(backup.record.commit_index, 0U);
+  run_load(seconds(1), milliseconds(50));
+  const LogIndex index = get_consensus(kA).get_last_position().index;
+  cut_all_power();
+  // Version 0.2.0 writes an empty marker and no commit position. After a rollback, an old position is left.
+  DiskImage image = shard->get_disk(kA).save_image();
+  image.at("marker").clear();
+  image.erase("commit");
+  if (GetParam()) image["commit"] = backup.images[kA].at("commit");
+  shard->get_disk(kA).restore_image(image);
+  shard->start_process(kA);
+  restart_process(kA);
+  restore_store(backup.record);
+  EXPECT_EQ(propose_recovery().confirmation, fmt::format("1:{}", index));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutRollback, PreviousReleaseDirectoryTest, ::testing::Bool());
+
 TEST_F(OperatorRecoveryTest, RecoveryKeepsAnEntryThatTwoDisksHave) {
   start_operated_shard();
   shard->block_node(kC, 1);

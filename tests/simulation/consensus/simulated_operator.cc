@@ -20,7 +20,9 @@ ReplicaStatus make_replica_status(const Consensus& consensus) {
       .cluster_id = source.cluster_id,
       .record = source.record,
       .recent_peers = source.recent_peers,
-      .known_commit_index = source.known_commit_index};
+      .known_commit_index = source.known_commit_index,
+      .member_id = source.self.id,
+      .directory_id = source.self.directory_id};
   for (const PeerStatus& peer : source.peers) status.backups.push_back({peer.process.address});
   return status;
 }

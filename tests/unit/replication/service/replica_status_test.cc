@@ -19,7 +19,9 @@ TEST(ReplicaStatusCodecTest, KeepsTheFieldsOfARecovery) {
                              .record = ShardRecord{.cluster_id = 7, .revision = 3, .addresses = {peer}},
                              .recent_peers = {peer},
                              .reported_loss = "an update is missing",
-                             .known_commit_index = 9};
+                             .known_commit_index = 9,
+                             .member_id = 11,
+                             .directory_id = 13};
   ReplicaStatus decoded;
   ASSERT_TRUE(Codec<ReplicaStatus>::decode_message(encode_replica_status(status), decoded));
   EXPECT_EQ(decoded.cluster_id, status.cluster_id);
@@ -27,6 +29,8 @@ TEST(ReplicaStatusCodecTest, KeepsTheFieldsOfARecovery) {
   EXPECT_EQ(decoded.recent_peers, status.recent_peers);
   EXPECT_EQ(decoded.reported_loss, status.reported_loss);
   EXPECT_EQ(decoded.known_commit_index, status.known_commit_index);
+  EXPECT_EQ(decoded.member_id, status.member_id);
+  EXPECT_EQ(decoded.directory_id, status.directory_id);
 }
 
 TEST(ReplicaStatusCodecTest, ReadsAStatusWithoutATail) {
