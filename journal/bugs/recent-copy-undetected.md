@@ -15,6 +15,10 @@ and generation.
 | ext4 with one, on a loop device | reused | 114 | 126 | 386 |
 | | growing | 265 | 317 | 315 |
 
+A model tester then measured whole shards on loop devices: their median latency was about 25% above that of version 0.2.0 on ext4, and 50% on XFS. So the next marker is now created, and the replaced inode freed, after a group's sync.
+A commit waits only for the rename, unless its group follows another at once. With the same system calls outside crpc, the median wait before the write fell from 62 to 87 us to 13 to 17 us, in three runs each on ext4 and XFS. The host was too busy
+to show a difference between whole shards. The rename cannot follow the sync too: a crash between the two would let a copy pass that lacks a confirmed group.
+
 **What remains.** The last column was not chosen, because it triples the time of a commit on reused segments. So a power loss can undo the last replacements, and copies from the last second before it then pass
 like [snapshots of the disks](../restored-backups.md#rollbacks-of-whole-disks). On a file system without inode generations, a window of one tick remains after any crash.
 
