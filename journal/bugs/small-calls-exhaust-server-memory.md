@@ -6,10 +6,11 @@
 
 **Cause.** Only large messages were charged to a client.
 
-**Fix.** A connection counts its running calls and retained answers, and must leave as much free as it holds.
+**Fix.** A connection counts its running calls and retained answers, and reports them to the `MemoryAccount` before and after each packet. A client must leave as much free as its connections hold.
+A report takes a lock, so there is none while small calls hold less than a sixteenth of the limit.
 
-**Limit.** This count is per connection, because a count per client would need a lock on the path of small calls. A client with n connections can hold n/(n+1) of the limit, and the rest serves the others.
+**First attempt.** A count per connection avoided the lock, but gave a client with n connections n/(n+1) of the limit, where the documentation promises about half.
 
-**Cost.** One connection gets half as many small calls as before into a given limit. The default limit is not reached, because `max_deferred_calls` applies first.
+**Cost.** Above that sixteenth, each packet takes the lock twice. One client gets half as many small calls as before into a given limit. The default limit is not reached, because `max_deferred_calls` applies first.
 
-**Tests.** `LimitsTest.SmallDeferredCallsOfOneClientTakeHalfOfTheMemory` and `LimitsTest.RetainedAnswersOfADeadClientLeaveMemoryForOthers`.
+**Tests.** `LimitsTest.SmallDeferredCallsOfOneClientTakeHalfOfTheMemory`, `LimitsTest.ConnectionsOfOneClientShareHalfOfTheMemory` and `LimitsTest.RetainedAnswersOfADeadClientLeaveMemoryForOthers`.

@@ -87,6 +87,12 @@ inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Statu
                                {call.lifetime.arrival_time, call.run_time, call.stage_times, now});
 }
 
+[[gnu::always_inline]] inline std::size_t CallDispatcher::report_small_bytes() {
+  ServerConnection& connection = get_connection();
+  return memory_.report_small_bytes(connection.client_id, connection.reported_small_bytes,
+                                    connection.count_small_bytes() + replies_.get_unretained_bytes());
+}
+
 bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now) {
   admission_.begin_packet(get_connection(), arrival_time, now);
   context_.thread->statistics.server_queue_delay.record_duration(now - arrival_time);
@@ -94,13 +100,16 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
   is_closed_ = has_dropped_frame_ = false;
   call_.set_connection(get_connection());
   method_decoder_.begin_datagram();
+  sibling_small_bytes_ = report_small_bytes();
   decode_client_frames(frames, [this](const auto& frame) { this->handle_frame(frame); });
+  report_small_bytes();
   return !is_closed_;
 }
 
 [[gnu::always_inline]] inline std::size_t CallDispatcher::count_affordable_calls(MethodId method) const {
   const std::size_t unretained_bytes = replies_.get_unretained_bytes();
-  const std::size_t held_bytes = get_connection().count_small_bytes() + unretained_bytes;
+  const std::size_t held_bytes =
+      sibling_small_bytes_ + get_connection().count_small_bytes() + unretained_bytes;
   const std::size_t free_bytes =
       memory_.lease_free_bytes(unretained_bytes + SideTable::kCallReserveBytes, method, held_bytes);
   // Each call after the first also adds to `held_bytes`.

@@ -80,6 +80,8 @@ class CallDispatcher {
                                 std::size_t request_bytes, const PushFrame* push = nullptr);
   /// True if a new call finds memory for `request_bytes` and its response.
   bool has_memory(MethodId method, const RegisteredMethod& target, std::size_t request_bytes = 0) const;
+  /// See ServerMemory::report_small_bytes.
+  std::size_t report_small_bytes();
   /// Returns how many more calls of `method` fit the server's memory, whatever their handlers do.
   std::size_t count_affordable_calls(MethodId method) const;
   /// Runs the next request, which is admitted, and the unseen ones with equal parameters that follow it, at
@@ -118,6 +120,8 @@ class CallDispatcher {
   InlineCall call_;
 
   // Of the datagram being handled.
+  /// The small bytes of the other connections of its client.
+  std::size_t sibling_small_bytes_ = 0;
   std::uint32_t pull_budget_bytes_ = 0;
   bool is_closed_ = false;
   bool has_dropped_frame_ = false;

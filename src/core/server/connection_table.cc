@@ -82,6 +82,7 @@ void ConnectionTable::remove_connection(ServerConnection& connection) {
   }
   connection.side_table.free_memory(memory_);
   connection.window.free_memory(memory_);
+  memory_.report_small_bytes(connection.client_id, connection.reported_small_bytes, 0);
   context_.protector.erase_keys(connection.channel.keys);
   --context_.statistics.server_connections;
   connections_.destroy_object(connection);

@@ -18,19 +18,25 @@ bool MemoryAccount::apply_rule(const Demand& demand, std::size_t used_small_byte
   return used_bytes + demand.byte_count + (demand.is_new_call ? held_bytes : 0) <= max_bytes;
 }
 
+std::size_t MemoryAccount::update_count(ByteCounts& counts, std::uint64_t key, std::size_t change) {
+  const auto entry = counts.try_emplace(key).first;
+  const std::size_t byte_count = entry->second += change;
+  if (byte_count == 0) counts.erase(entry);
+  return byte_count;
+}
+
+std::size_t MemoryAccount::add_client_small_bytes(std::uint32_t client_id, std::size_t change) {
+  const std::scoped_lock lock(mutex_);
+  return update_count(small_bytes_by_client_, client_id, change);
+}
+
 void MemoryAccount::apply_change(const MemoryCharge& charge, std::size_t change) {
   if (change == 0) return;
-  const auto update_count = [change](ByteCounts& counts, std::uint64_t key) {
-    const auto entry = counts.try_emplace(key).first;
-    const std::size_t byte_count = entry->second += change;
-    if (byte_count == 0) counts.erase(entry);
-    return byte_count;
-  };
   const std::scoped_lock lock(mutex_);
   large_bytes_.store(get_large_bytes() + change, std::memory_order_relaxed);
-  const std::size_t held_bytes = update_count(bytes_by_client_, charge.client_id);
+  const std::size_t held_bytes = update_count(bytes_by_client_, charge.client_id, change);
   excess_bytes_ += count_excess_bytes(held_bytes) - count_excess_bytes(held_bytes - change);
-  if (charge.is_response) update_count(response_bytes_by_method_, charge.method);
+  if (charge.is_response) update_count(response_bytes_by_method_, charge.method, change);
 }
 
 }  // namespace crpc::detail

@@ -62,6 +62,9 @@ class MemoryAccount {
   }
   void add_charge(const MemoryCharge& charge) { apply_change(charge, charge.byte_count); }
   void remove_charge(const MemoryCharge& charge) { apply_change(charge, -std::size_t{charge.byte_count}); }
+  /// Adds `change`, modulo 2^64, to the small bytes that the connections of `client_id` have reported, and
+  /// returns their sum.
+  std::size_t add_client_small_bytes(std::uint32_t client_id, std::size_t change);
 
   /// The sum of the sockets' leases for small calls; see Quota.
   alignas(64) std::atomic<std::size_t> small_bytes{0};
@@ -70,6 +73,8 @@ class MemoryAccount {
   /// Has no entry of zero.
   using ByteCounts = std::unordered_map<std::uint64_t, std::size_t>;
 
+  /// Adds `change`, modulo 2^64, to the count of `key`, and returns the result.
+  static std::size_t update_count(ByteCounts& counts, std::uint64_t key, std::size_t change);
   bool apply_rule(const Demand& demand, std::size_t used_small_bytes) const;
   /// `change` is modulo 2^64.
   void apply_change(const MemoryCharge& charge, std::size_t change);
@@ -84,6 +89,7 @@ class MemoryAccount {
   /// Serializes the writes of `large_bytes_`, and guards the members below.
   alignas(64) mutable std::mutex mutex_;
   ByteCounts bytes_by_client_;
+  ByteCounts small_bytes_by_client_;
   ByteCounts response_bytes_by_method_;
   /// What clients hold beyond `max_share_bytes_`.
   std::size_t excess_bytes_ = 0;

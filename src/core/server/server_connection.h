@@ -102,6 +102,8 @@ struct ServerConnection : ListHook<ExpiryTag> {
   std::unique_ptr<HeldCallState> held_calls;
   /// Hello::client_id.
   std::uint32_t client_id = 0;
+  /// See ServerMemory::report_small_bytes.
+  std::uint32_t reported_small_bytes = 0;
   TimeShare time_share;
   ConnectionTransfers transfers;
   PostponedQueue::Serial postponed_serial = 0;

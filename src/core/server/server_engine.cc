@@ -331,12 +331,15 @@ void ServerEngine::send_drain_notices() {
 }
 
 void ServerEngine::list_connections(std::vector<ConnectionInfo>& output) {
-  for (const ServerConnection& connection : connections_.get_confirmed_connections()) {
+  for (ServerConnection& connection : connections_.get_confirmed_connections()) {
     const std::size_t running_call_count = connection.side_table.count_running_calls();
+    const std::size_t own_bytes = connection.count_small_bytes();
+    const std::size_t sibling_bytes =
+        memory_.report_small_bytes(connection.client_id, connection.reported_small_bytes, own_bytes);
     Bottleneck bottleneck = Bottleneck::kApplication;
     if (connections_.is_retiring(connection)) {
       bottleneck = Bottleneck::kDraining;
-    } else if (!memory_.has_room({connection.client_id, 0, 1 + connection.count_small_bytes()})) {
+    } else if (!memory_.has_room({connection.client_id, 0, 1 + own_bytes + sibling_bytes})) {
       bottleneck = Bottleneck::kServerMemory;
     } else if (running_call_count > 0) {
       bottleneck = Bottleneck::kHandler;

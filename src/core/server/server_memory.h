@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "core/admission/quota.h"
 #include "core/server/memory_account.h"
@@ -31,12 +32,24 @@ class ServerMemory {
   }
 
   /// Returns how much small calls of `method` may allocate: `byte_count` or more, if that is free. Responses
-  /// beyond the limit do not take their reserve. A connection must leave as much free as its `held_bytes`.
+  /// beyond the limit do not take their reserve. A client must leave as much free as its `held_bytes`.
   std::size_t lease_free_bytes(std::size_t byte_count, MethodId method, std::size_t held_bytes = 0) const {
     const std::size_t large_bytes =
         std::min(account_.get_large_bytes(), account_.get_limit_bytes() - account_.get_reserve_bytes());
     return small_bytes_.lease_free_amount(
         byte_count, large_bytes + (is_privileged_method(method) ? 0 : privileged_bytes_ + held_bytes));
+  }
+  /// Replaces `reported_bytes`, a connection's part of the small bytes of `client_id`, by `held_bytes`, and
+  /// returns the parts of the client's other connections. That needs a lock, so nothing is reported while
+  /// small calls hold less than their reserve. A client can exceed its share by half of that reserve.
+  std::size_t report_small_bytes(std::uint32_t client_id, std::uint32_t& reported_bytes,
+                                 std::size_t held_bytes) {
+    if (small_bytes_.get_total_amount() < account_.get_reserve_bytes()) [[likely]] {
+      if (reported_bytes == 0) return 0;
+      held_bytes = 0;
+    }
+    const std::size_t old_bytes = std::exchange(reported_bytes, static_cast<std::uint32_t>(held_bytes));
+    return account_.add_client_small_bytes(client_id, reported_bytes - old_bytes) - reported_bytes;
   }
   /// What calls hold, in the sockets that share the limit too.
   std::size_t get_used_bytes() const { return small_bytes_.get_total_amount() + account_.get_large_bytes(); }

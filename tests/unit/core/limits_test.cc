@@ -238,6 +238,23 @@ TEST_F(LimitsTest, SmallDeferredCallsOfOneClientTakeHalfOfTheMemory) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(LimitsTest, ConnectionsOfOneClientShareHalfOfTheMemory) {
+  start_nodes({.limits = {.max_server_memory_bytes = 1 << 20}});
+  // The second round shows that the answered calls of the first no longer count.
+  for (std::uint32_t round = 0; round < 2; ++round) {
+    for (std::uint32_t index = 0; index < 8; ++index) {
+      session = client->open_session(*server, {.slot_count = 1024, .connection_index = 8 * round + index});
+      for (int count = 0; count < 200; ++count) submit_call(kDefer, make_payload(500), {.timeout = 10s});
+    }
+    simulation.run_for(1s);
+    EXPECT_NEAR(static_cast<double>(get_server_statistics().server_memory_bytes) / (1 << 20), 0.5, 0.06);
+    deferred_calls.clear();
+    simulation.run_for(11s);
+    deferred_calls.clear();
+    simulation.run_for(1s);
+  }
+}
+
 TEST_F(LimitsTest, RetainedAnswersOfADeadClientLeaveMemoryForOthers) {
   start_nodes({.limits = {.max_server_memory_bytes = 100'000}}, {}, {.slot_count = 1024});
   const std::string response = make_payload(1000);
