@@ -30,11 +30,13 @@ std::vector<crpc::Address> list_reported_addresses(const crpc::replication::Repl
 
 std::vector<crpc::Address> list_record_addresses(const crpc::replication::ShardRecord& record) {
   std::vector<crpc::Address> addresses(record.addresses.begin(), record.addresses.end());
-  for (const auto* members : {&record.members, &record.next_members}) {
-    for (const crpc::replication::Member& member : *members)
-      if (member.id != 0 && std::ranges::count(addresses, member.address) == 0)
-        addresses.push_back(member.address);
-  }
+  const auto add_address = [&](const crpc::replication::Member& member) {
+    if (member.id != 0 && std::ranges::count(addresses, member.address) == 0)
+      addresses.push_back(member.address);
+  };
+  std::ranges::for_each(record.members, add_address);
+  std::ranges::for_each(record.next_members, add_address);
+  add_address(record.primary);
   return addresses;
 }
 

@@ -17,7 +17,7 @@ struct ReplicaReport {
   bool is_wrong_service = false;
 };
 
-/// Returns the record's addresses, and then those of its members and next members, once each.
+/// Returns the record's addresses, and then those of its members, next members and primary, once each.
 std::vector<crpc::Address> list_record_addresses(const crpc::replication::ShardRecord& record);
 
 /// A shard's record, and what each of its processes says.

@@ -229,6 +229,13 @@ TEST_F(OperatorRecoveryTest, ToolAsksTheNextMembers) {
   EXPECT_THAT(crpc_tool::list_record_addresses(record), Contains(get_node_address(kE)));
 }
 
+TEST_F(OperatorRecoveryTest, ToolAsksAPrimaryThatIsNoMember) {
+  start_operated_shard();
+  ShardRecord record = get_record();
+  record.primary.address = get_node_address(kE);
+  EXPECT_THAT(crpc_tool::list_record_addresses(record), Contains(get_node_address(kE)));
+}
+
 TEST_F(OperatorRecoveryTest, ReplacedReplicaLeadsTheToolToItsCopyAfterTheStoreIsLost) {
   start_operated_shard();
   shard->block_node(kC, 1);
