@@ -151,8 +151,8 @@ void choose_log_end(const ShardReport& report, const crpc::replication::ReplicaS
   const std::uint64_t safe_index = find_last_safe_index(report, best_copy);
   if (safe_index >= best_copy.last_index || is_last_epoch(report, best_copy)) return;
   proposal.description += fmt::format(
-      " Its entries after {} are not known to be committed, so a later primary may have reported their calls "
-      "as not executed.",
+      " Its entries after {} are not known to be committed: their calls may have been confirmed to clients, "
+      "or a later primary may have reported them as not executed.",
       safe_index);
   if (!best_copy.known_commit_index) {
     proposal.description += " They are executed, because the replica does not know which were confirmed.";
@@ -162,7 +162,8 @@ void choose_log_end(const ShardReport& report, const crpc::replication::ReplicaS
     proposal.confirmation = fmt::format("{}:{}", best_copy.last_epoch, safe_index);
     proposal.plan.max_index = safe_index;
     proposal.description +=
-        fmt::format(" They are discarded; to execute them, accept {} instead.", whole_log);
+        fmt::format(" Accept {} to discard them, which may lose confirmed updates, or {} to execute them.",
+                    proposal.confirmation, whole_log);
   }
 }
 

@@ -24,6 +24,11 @@ class CommitHint {
     process_.storage->save_commit_hint(get_commit());
   }
 
+  void save_final_position() {
+    if (process_.storage != nullptr && has_learned_commit())
+      process_.storage->save_final_commit_hint(get_commit());
+  }
+
   /// Returns the last entry that is known to be committed. Returns nothing if the process knows only its
   /// checkpoint, which can be far behind. `record` may be null.
   std::optional<LogIndex> find_commit_index(const ShardRecord* record) const {

@@ -548,6 +548,8 @@ std::optional<LogPosition> Consensus::get_final_commit() const {
   return commit.epoch == process.get_epoch() ? std::optional(commit) : std::nullopt;
 }
 
+void Consensus::save_final_commit_hint() { implementation_->commit_hint_.save_final_position(); }
+
 std::optional<ShardRecord> make_final_record(ShardRecord record, const LogPosition& final_commit) {
   if (record.epoch != final_commit.epoch || get_commit_position(record) >= final_commit) return std::nullopt;
   record.commit_epoch = final_commit.epoch;

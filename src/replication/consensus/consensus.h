@@ -118,6 +118,8 @@ class Consensus {
   /// For a primary with a data directory that is about to stop. Returns the position of its last commit, for
   /// make_final_record, or nothing if it cannot know the shard's. Call no non-const member afterwards.
   std::optional<LogPosition> get_final_commit() const;
+  /// Saves the commit position in the data directory, if there is one. Blocks. Destroy this object next.
+  void save_final_commit_hint();
   /// The operator's recovery: continues the shard from this process's log alone, and accepts the loss of
   /// whatever that lacks. It also rewrites a record that was restored from a backup or created anew. Returns
   /// why that is impossible, or an empty string. The shard serves once a second process has joined.

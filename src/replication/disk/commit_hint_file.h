@@ -39,6 +39,11 @@ class CommitHintFile {
     if (write_count_++ == 0) files_.sync_directory();
   }
 
+  void write_position_durably(const LogPosition& position) {
+    write_position(position);
+    file_->sync_data();
+  }
+
  private:
   static constexpr const char* kName = "commit";
   static constexpr std::uint64_t kWritesPerSync = 10;

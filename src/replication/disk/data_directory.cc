@@ -80,6 +80,11 @@ class DataDirectory final : public LogStorage {
     post_disk_task(DiskLane::kBackground, [this, position] { commit_hint_file_->write_position(position); });
   }
 
+  void save_final_commit_hint(const LogPosition& position) override {
+    executor_->stop_tasks();
+    run_disk_task([&] { commit_hint_file_->write_position_durably(position); });
+  }
+
   void save_shard_count(ClusterId cluster_id, std::uint32_t shard_count) override {
     post_disk_task(DiskLane::kLog, [=, this] { write_shard_count(*files_, cluster_id, shard_count); });
   }
@@ -163,19 +168,22 @@ class DataDirectory final : public LogStorage {
 
   /// An error is final, because a failed write or sync leaves the file in an unknown state.
   template <class Task>
-  void post_disk_task(DiskLane lane, Task task) {
-    executor_->post_task(lane, [this, task = std::move(task)] {
-      try {
-        if (!has_failed_) task();
-      } catch (const std::exception& error) {
-        {
-          const std::lock_guard lock(mutex_);
-          if (!has_failed_) error_ = error.what();
-          has_failed_ = true;
-        }
-        wake_();
+  void run_disk_task(const Task& task) {
+    try {
+      if (!has_failed_) task();
+    } catch (const std::exception& error) {
+      {
+        const std::lock_guard lock(mutex_);
+        if (!has_failed_) error_ = error.what();
+        has_failed_ = true;
       }
-    });
+      wake_();
+    }
+  }
+
+  template <class Task>
+  void post_disk_task(DiskLane lane, Task task) {
+    executor_->post_task(lane, [this, task = std::move(task)] { run_disk_task(task); });
   }
 
   /// Requires `mutex_`.

@@ -108,8 +108,9 @@ void LogThread::shut_down() {
   if (has_failed()) return;
   const std::optional<LogPosition> final_commit = consensus_->get_final_commit();
   const ShardRecord record = final_commit ? *consensus_->get_record() : ShardRecord{};
-  leave_shard("the replica was stopped");
   // A simulated stop is a crash.
+  if (host_.has_threads()) consensus_->save_final_commit_hint();
+  leave_shard("the replica was stopped");
   if (final_commit && host_.has_threads()) store_final_commit(record, *final_commit);
 }
 

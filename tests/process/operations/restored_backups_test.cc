@@ -117,6 +117,24 @@ TEST_F(RestoredBackupTest, CopiesAfterACleanStopNeedARecoveryThatLosesNothing) {
   EXPECT_EQ(count_updates(), update_count);
 }
 
+TEST_F(RestoredBackupTest, OnlyDirectoryOfACleanlyStoppedPrimaryLosesNothingWithoutTheStore) {
+  has_disks = true;
+  start_shard();
+  const std::uint64_t update_count = run_load();
+  const std::string primary =
+      replication::list_shards(*replication::open_store(store), "bank").at(0).primary.address.to_string();
+  stop_replicas_cleanly();
+  for (const std::string& address : addresses)
+    if (address != primary) std::filesystem::remove_all(directory.get_path(address));
+  std::filesystem::remove_all(directory.get_path("store"));
+  ASSERT_EQ(run_tool("cluster create", format_shard(0)).exit_code, 0);
+  start_replicas();
+  wait_for_status(
+      [](const nlohmann::json& shard) { return shard.dump().find("store_error") != std::string::npos; });
+  recover_shard();
+  EXPECT_EQ(count_updates(), update_count);
+}
+
 TEST_F(RestoredBackupTest, FirstRecordInARestoredDirectoryStoreCreatesNoShard) {
   const std::string path = directory.get_path("store");
   check_restored_first_record([&] { run_shell_command(fmt::format("cp -a {0} {0}.backup", path)); },

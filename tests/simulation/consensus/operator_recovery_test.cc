@@ -302,7 +302,8 @@ TEST_P(UncommittedEntryTest, RecoveryDiscardsWhatALaterPrimaryMayHaveRejected) {
   const crpc_tool::RecoveryProposal proposal = propose_recovery();
   EXPECT_EQ(proposal.confirmation, fmt::format("1:{}", commit_index));
   const std::string whole_log = fmt::format("1:{}", commit_index + 3);
-  EXPECT_THAT(proposal.description, HasSubstr(whole_log));
+  EXPECT_THAT(proposal.description, AllOf(HasSubstr(proposal.confirmation), HasSubstr(whole_log),
+                                          HasSubstr("may have been confirmed")));
   EXPECT_EQ(crpc_tool::propose_recovery(tool->fetch_report(), whole_log).plan.max_index, UINT64_MAX);
   recover_shard();
   wait_until_healthy();
@@ -398,6 +399,19 @@ TEST_F(OperatorRecoveryTest, RecoveryKeepsAnEntryThatTwoDisksHave) {
   ASSERT_LT(get_status(kA).known_commit_index.value_or(0), index);
   EXPECT_EQ(propose_recovery().confirmation, fmt::format("1:{}", index));
   EXPECT_THAT(propose_recovery().description, ::testing::Not(HasSubstr("not executed")));
+}
+
+TEST_F(OperatorRecoveryTest, RecoveryKeepsTheLastCommitOfACleanlyStoppedPrimary) {
+  start_operated_shard();
+  commit_command();
+  const LogIndex index = get_status(kA).commit_index;
+  get_consensus(kA).save_final_commit_hint();
+  cut_all_power();
+  shard->get_store().create_cluster(kService, {get_record().addresses});
+  shard->start_process(kA);
+  run_for(seconds(1));
+  EXPECT_EQ(get_status(kA).known_commit_index, index);
+  EXPECT_EQ(propose_recovery().confirmation, fmt::format("1:{}", index));
 }
 
 TEST_F(OperatorRecoveryTest, RecoveryKeepsTheWholeLogOfTheLastEpoch) {

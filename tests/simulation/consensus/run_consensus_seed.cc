@@ -228,7 +228,20 @@ class SeedRun {
       for (const crpc_tool::ReplicaReport& replica : report.replicas)
         if (replica.status) shard_.kill_process(get_node_index(replica.address));
     }
-    return operator_.execute_proposal(proposal).empty();
+    return operator_.execute_proposal(proposal, /*accepts_loss=*/!has_every_member(report)).empty();
+  }
+
+  /// Whether the tool has found the process or the intact directory of each of the last three members.
+  bool has_every_member(const crpc_tool::ShardReport& report) const {
+    return std::ranges::all_of(shard_.get_written_records().back().members, [&](const Member& member) {
+      return std::ranges::any_of(report.replicas, [&](const crpc_tool::ReplicaReport& replica) {
+        if (!replica.status || !replica.status->has_state || replica.status->role == ReplicaRole::kFailed)
+          return false;
+        return replica.status->member_id == member.id ||
+               (member.directory_id != 0 && replica.status->directory_id == member.directory_id &&
+                !faults_->has_restored_disk());
+      });
+    });
   }
 
   SimulatedShard shard_;

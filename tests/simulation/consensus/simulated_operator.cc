@@ -44,7 +44,8 @@ crpc_tool::ShardReport SimulatedOperator::fetch_report() const {
   return report;
 }
 
-std::string SimulatedOperator::execute_proposal(const crpc_tool::RecoveryProposal& proposal) {
+std::string SimulatedOperator::execute_proposal(const crpc_tool::RecoveryProposal& proposal,
+                                                bool accepts_loss) {
   if (!proposal.refusal.empty()) return proposal.refusal;
   const RecoveryPlan& plan = proposal.plan;
   const std::size_t node_index = get_node_index(proposal.source);
@@ -52,7 +53,7 @@ std::string SimulatedOperator::execute_proposal(const crpc_tool::RecoveryProposa
   std::string error = process.get_consensus().request_recovery(
       {unix_seconds++, LogPosition{plan.last_epoch, plan.last_index}, plan});
   shard_.print_trace("{} is told to recover: {} {}", get_node_name(node_index), proposal.description, error);
-  if (error.empty()) shard_.set_loss_accepted(process.get_id(), !plan.is_lossless);
+  if (error.empty()) shard_.set_loss_accepted(process.get_id(), accepts_loss && !plan.is_lossless);
   return error;
 }
 

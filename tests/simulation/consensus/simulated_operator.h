@@ -16,8 +16,9 @@ class SimulatedOperator {
 
   /// The store must have a record. A paused process does not answer.
   crpc_tool::ShardReport fetch_report() const;
-  /// Returns why the tool or the replica has refused, or an empty string.
-  std::string execute_proposal(const crpc_tool::RecoveryProposal& proposal);
+  /// Returns why the tool or the replica has refused, or an empty string. Without `accepts_loss`, the
+  /// recovery must keep every committed entry.
+  std::string execute_proposal(const crpc_tool::RecoveryProposal& proposal, bool accepts_loss = true);
   std::string recover_shard() { return execute_proposal(crpc_tool::propose_recovery(fetch_report())); }
   /// Throws Violation if a running process has a better copy than the source, and the proposal names none.
   void check_proposal(const crpc_tool::RecoveryProposal& proposal) const;

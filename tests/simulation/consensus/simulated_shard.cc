@@ -228,14 +228,17 @@ void SimulatedShard::deliver_packet(const Packet& packet) {
   }
 }
 
+LogPosition SimulatedShard::get_stored_position(const Member& member) {
+  SimulatedProcess* process =
+      member.id != 0 ? find_process(get_node_index(member.address), member.id) : nullptr;
+  return process != nullptr ? process->get_stored_position() : final_positions_[member.id];
+}
+
 void SimulatedShard::check_majority() {
   // A recovery starts with one member.
   if (!checks_majority_ || std::ranges::count(current_members_, MemberId{0}, &Member::id) > 1) return;
-  checker_.check_majority(agreement::get_majority_value(current_members_, [&](const Member& member) {
-    SimulatedProcess* process =
-        member.id != 0 ? find_process(get_node_index(member.address), member.id) : nullptr;
-    return process != nullptr ? process->get_stored_position() : final_positions_[member.id];
-  }));
+  checker_.check_majority(agreement::get_majority_value(
+      current_members_, [&](const Member& member) { return get_stored_position(member); }));
 }
 
 void SimulatedShard::observe_write(const ShardRecord& record) {
@@ -243,7 +246,10 @@ void SimulatedShard::observe_write(const ShardRecord& record) {
   const ShardRecord& previous = written_records_.back();
   // No process may act on a record from before a restore.
   if (record.store_id != store_.get_store_id()) return;
-  has_started_other_cluster_ |= record.cluster_id != previous.cluster_id && record.epoch > 0;
+  has_started_other_cluster_ |= record.cluster_id != previous.cluster_id && record.epoch > 0 &&
+                                std::ranges::all_of(record.members, [&](const Member& member) {
+                                  return get_stored_position(member).index == 0;
+                                });
   // A rolled-back store accepts late copies of earlier swaps.
   if (std::pair(record.epoch, record.revision) <= std::pair(previous.epoch, previous.revision)) return;
   const bool is_recovery = get_recovery_generation(record.epoch) > get_recovery_generation(previous.epoch);

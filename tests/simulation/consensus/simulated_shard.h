@@ -114,7 +114,7 @@ class SimulatedShard {
   void expect_lossy_recovery() { expects_loss_ = true; }
   /// The same, only for a recovery from the process `id`.
   void set_loss_accepted(MemberId id, bool is_accepted) { accepted_losses_[id] = is_accepted; }
-  /// Whether a record that was created anew has got members without the shard's data.
+  /// Whether a record that was created anew has got members that were all empty.
   bool has_started_other_cluster() const { return has_started_other_cluster_; }
   /// For a recovery whose epoch may be below those of the history that it discards.
   void forget_history();
@@ -152,6 +152,7 @@ class SimulatedShard {
   void send_packet(const Packet& packet, Lane lane);
   void schedule_packet(const Packet& packet, bool is_late);
   void deliver_packet(const Packet& packet);
+  LogPosition get_stored_position(const Member& member);
   void check_majority();
   void observe_write(const ShardRecord& record);
 
