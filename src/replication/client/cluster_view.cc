@@ -8,8 +8,9 @@
 namespace crpc::replication::detail {
 namespace {
 
-/// Another cluster may have replaced one that was last seen longer ago, so a new session must ask the seeds.
-constexpr Duration kMaxContactAge = std::chrono::milliseconds(500);
+/// Another cluster may have replaced one that was last seen longer ago, so a new session gets a view of its
+/// own.
+constexpr Duration kMaxContactAge = std::chrono::milliseconds(100);
 
 /// Guards the registry and all views. `fork` holds it, so that a child can open sessions.
 std::unique_lock<std::mutex> lock_views() {
@@ -39,10 +40,16 @@ std::shared_ptr<ClusterView> ClusterView::find_or_create(const void* owner, cons
     const std::shared_ptr<ClusterView> candidate = entry.lock();
     if (!candidate) continue;
     next_number = candidate->number_ + 1;
-    if (candidate->can_share(seed_addresses, fetched_map, now)) view = candidate;
+    if (candidate->can_share(seed_addresses, fetched_map)) view = candidate;
   }
-  if (!view) {
-    view = std::make_shared<ClusterView>(next_number, std::move(seed_addresses));
+  if (!view || (fetched_map == nullptr && view->may_be_outdated(now))) {
+    const auto previous =
+        std::exchange(view, std::make_shared<ClusterView>(next_number, std::move(seed_addresses)));
+    if (previous) {
+      view->trusted_ids_ = previous->trusted_ids_;
+      view->locations_ = previous->locations_;
+      view->is_inherited_ = true;
+    }
     registry[{owner, name}].push_back(view);
     for (auto& [key, views] : registry)
       std::erase_if(views, [](const auto& entry) { return entry.expired(); });
@@ -55,8 +62,7 @@ std::shared_ptr<ClusterView> ClusterView::find_or_create(const void* owner, cons
   return view;
 }
 
-bool ClusterView::can_share(const std::vector<Address>& seed_addresses, const ShardMap* fetched_map,
-                            TimePoint now) const {
+bool ClusterView::can_share(const std::vector<Address>& seed_addresses, const ShardMap* fetched_map) const {
   if (fetched_map != nullptr && !locations_.empty()) {
     return is_trusted(fetched_map->cluster_id) &&
            std::ranges::all_of(fetched_map->shards, [this](const ShardLocation& shard) {
@@ -64,9 +70,13 @@ bool ClusterView::can_share(const std::vector<Address>& seed_addresses, const Sh
              return known == locations_.end() || known->second.cluster_id == shard.cluster_id;
            });
   }
-  return !has_met_other_cluster_ && (trusted_ids_.empty() || now <= contact_time_.load() + kMaxContactAge) &&
+  return !has_met_other_cluster_ &&
          (seed_addresses == seed_addresses_ ||
           std::ranges::find_first_of(seed_addresses, seed_addresses_) != seed_addresses.end());
+}
+
+bool ClusterView::may_be_outdated(TimePoint now) const {
+  return !trusted_ids_.empty() && !is_inherited_ && now > contact_time_.load() + kMaxContactAge;
 }
 
 std::optional<ShardLocation> ClusterView::find_location(std::uint32_t shard_index) const {
@@ -113,14 +123,24 @@ bool ClusterView::accept_map(const ShardMap& map, const Address& sender) {
   };
   const bool is_accepted =
       map.shards.empty() ? is_trusted_replica : std::ranges::all_of(map.shards, is_own_shard);
-  if (is_accepted) record_map(map);
-  has_met_other_cluster_ |= !is_accepted && std::ranges::any_of(locations_, [&](const auto& entry) {
-    return std::ranges::count(entry.second.replicas, sender) > 0;
-  });
-  return is_accepted;
+  if (!is_accepted) {
+    if (std::ranges::none_of(locations_, [&](const auto& entry) {
+          return std::ranges::count(entry.second.replicas, sender) > 0;
+        }))
+      return false;
+    if (!is_inherited_) {
+      has_met_other_cluster_ = true;
+      return false;
+    }
+    trusted_ids_.clear();
+    locations_.clear();
+  }
+  record_map(map);
+  return true;
 }
 
 void ClusterView::record_map(const ShardMap& map) {
+  is_inherited_ = false;
   if (map.identity && map.identity->epoch > 0) trusted_ids_.insert(map.cluster_id);
   for (const ShardLocation& shard : map.shards) {
     if (map.identity && shard.epoch > 0) trusted_ids_.insert(shard.cluster_id);
@@ -137,6 +157,7 @@ bool ClusterView::pin_shard(std::uint32_t shard_index, std::uint64_t cluster_id)
     return false;
   }
   trusted_ids_.insert(cluster_id);
+  is_inherited_ = false;
   return true;
 }
 

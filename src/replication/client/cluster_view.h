@@ -54,8 +54,8 @@ class ClusterView {
   bool is_trusted(std::uint64_t cluster_id) const {
     return trusted_ids_.empty() || trusted_ids_.contains(cluster_id);
   }
-  bool can_share(const std::vector<Address>& seed_addresses, const ShardMap* fetched_map,
-                 TimePoint now) const;
+  bool can_share(const std::vector<Address>& seed_addresses, const ShardMap* fetched_map) const;
+  bool may_be_outdated(TimePoint now) const;
   void record_map(const ShardMap& map);
 
   const std::size_t number_;
@@ -68,6 +68,9 @@ class ClusterView {
   /// Another cluster has the address of a known replica. It may have replaced this one, which a new session
   /// must be able to follow.
   bool has_met_other_cluster_ = false;
+  /// Its ids are those of an earlier view, and no replica has confirmed them. If another cluster has the
+  /// address of a known replica, this view moves to that cluster.
+  bool is_inherited_ = false;
   /// About the latest time of record_contact.
   std::atomic<TimePoint> contact_time_{};
 };

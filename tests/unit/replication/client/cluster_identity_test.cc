@@ -104,7 +104,7 @@ TEST_P(ClusterIdentitySessionTest, NewSessionDoesNotInheritTheFormerClusterOfAnI
   const ShardedSession idle_session = open_session({.shard_count = GetParam()});
   const Buffer query = encode_bank_request({{1, 0, 0}});
   ASSERT_EQ(idle_session.get_shard(0).call_blocking(kWholeBankMethod, query).status, Status::kOk);
-  simulation_.run_for(1s);
+  simulation_.run_for(150ms);
   create_store_anew();
   for (const std::uint32_t shard_index : {0U, 1U}) restart_shard(shard_index);
   wait_until_healthy();
@@ -120,7 +120,7 @@ TEST_F(ClusterIdentityTest, SessionsWithAStatedCountShareAConnectionThatIsInUse)
   for (int count = 0; count < 10; ++count) {
     sessions.push_back(open_session({.shard_count = 1}));
     expect_success(submit_command(sessions.back().get_shard(0)));
-    simulation_.run_for(400ms);
+    simulation_.run_for(80ms);
   }
   EXPECT_EQ(get_machines().get_machine(0, 0).find_replica()->get_statistics().connections, 1);
 }
@@ -154,6 +154,17 @@ TEST_F(ClusterIdentityTest, LaterSessionsWithAStatedCountIgnoreASeedOfAnotherClu
   simulation_.run_for(100ms);
   get_node(0, 1).crash();
   expect_success(submit_command(open_with_seeds(seeds, 1).get_shard(0)));
+}
+
+TEST_F(ClusterIdentityTest, LaterSessionOfAnIdleClientKnowsTheReplicasAlthoughItsOnlySeedHasCrashed) {
+  start_cluster();
+  const ServerName seeds(std::vector{get_node(0, 0).get_address()});
+  const ShardedSession first_session = open_with_seeds(seeds, 1);
+  expect_success(submit_command(first_session.get_shard(0)));
+  get_node(0, 0).crash();
+  simulation_.run_for(2s);
+  const ShardedSession later_session = open_with_seeds(seeds, 1);
+  expect_success(submit_command(later_session.get_shard(0)));
 }
 
 TEST_F(ClusterIdentityTest, SessionsAndSeedsFollowTheRecoveryFromALostStore) {
