@@ -105,14 +105,18 @@ std::vector<Address> ClusterView::select_other_replicas(std::uint32_t shard_inde
 
 std::uint64_t ClusterView::get_expected_cluster_id(std::uint32_t shard_index) const {
   const auto lock = lock_views();
+  return find_expected_id(shard_index).value_or(0);
+}
+
+std::optional<std::uint64_t> ClusterView::find_expected_id(std::uint32_t shard_index) const {
   if (const auto pin = pinned_ids_.find(shard_index); pin != pinned_ids_.end()) return pin->second;
   const auto known = locations_.find(shard_index);
   return known != locations_.end() && trusted_ids_.contains(known->second.cluster_id)
-             ? known->second.cluster_id
-             : 0;
+             ? std::optional(known->second.cluster_id)
+             : std::nullopt;
 }
 
-bool ClusterView::accept_map(const ShardMap& map, const Address& sender) {
+bool ClusterView::accept_map(ShardMap& map, const Address& sender) {
   const auto lock = lock_views();
   const bool is_trusted_replica = is_trusted(map.cluster_id);
   const auto is_own_shard = [&](const ShardLocation& shard) {
@@ -128,12 +132,16 @@ bool ClusterView::accept_map(const ShardMap& map, const Address& sender) {
           return std::ranges::count(entry.second.replicas, sender) > 0;
         }))
       return false;
-    if (!is_inherited_) {
+    if (is_inherited_) {
+      trusted_ids_.clear();
+      locations_.clear();
+    } else if (!map.identity) {
+      for (ShardLocation& shard : map.shards)
+        shard.cluster_id = find_expected_id(shard.shard_index).value_or(shard.cluster_id);
+    } else {
       has_met_other_cluster_ = true;
       return false;
     }
-    trusted_ids_.clear();
-    locations_.clear();
   }
   record_map(map);
   return true;

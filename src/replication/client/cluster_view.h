@@ -40,7 +40,8 @@ class ClusterView {
   std::uint64_t get_expected_cluster_id(std::uint32_t shard_index) const;
 
   /// Records the locations of `map`, which `sender` has stated, or returns false if it is of another cluster.
-  bool accept_map(const ShardMap& map, const Address& sender);
+  /// If a known replica of release 0.2.0 states another id, the expected ones replace it in `map`.
+  bool accept_map(ShardMap& map, const Address& sender);
   /// A primary of `cluster_id` has opened a connection. Returns false if that is another cluster.
   bool pin_shard(std::uint32_t shard_index, std::uint64_t cluster_id);
   /// A replica of the cluster was alive at `time`.
@@ -55,6 +56,7 @@ class ClusterView {
     return trusted_ids_.empty() || trusted_ids_.contains(cluster_id);
   }
   bool can_share(const std::vector<Address>& seed_addresses, const ShardMap* fetched_map) const;
+  std::optional<std::uint64_t> find_expected_id(std::uint32_t shard_index) const;
   bool may_be_outdated(TimePoint now) const;
   void record_map(const ShardMap& map);
 

@@ -173,7 +173,7 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
     return report_failure(is_misconfigured ? result.status : Status::kUnavailable,
                           result.get_error_message());
   }
-  const std::optional<ShardMap> map = decode_client_message<ShardMap>(result.response());
+  std::optional<ShardMap> map = decode_client_message<ShardMap>(result.response());
   if (!map) return report_failure(Status::kUnavailable, "its shard map is malformed");
   if (map->shard_count != directory_->shard_count) {
     return listener_.on_refusal(Status::kWrongService,

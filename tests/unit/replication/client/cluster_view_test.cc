@@ -1,0 +1,37 @@
+// The shard maps of release 0.2.0, which the simulated replicas cannot send.
+
+#include "replication/client/cluster_view.h"
+
+#include <gtest/gtest.h>
+
+namespace crpc::replication::detail {
+namespace {
+
+TEST(ClusterViewTest, KnownReplicaWithoutAnIdentityReportsATakeoverDespiteADiscardedId) {
+  constexpr std::uint64_t kClusterId = 5;
+  constexpr std::uint64_t kDiscardedId = 7;
+  const std::vector replicas{Address::resolve("127.0.0.1:1"), Address::resolve("127.0.0.1:2")};
+  const auto make_map = [&](std::uint64_t cluster_id, std::uint64_t epoch) {
+    return ShardMap{cluster_id, 1, {{0, epoch, 1, replicas[epoch % 2], replicas, cluster_id}}, {}};
+  };
+  ClusterView view(0, replicas);
+  ShardMap map = make_map(kClusterId, 2);
+  map.identity = ShardMapIdentity{.epoch = 2};
+  ASSERT_TRUE(view.accept_map(map, replicas[0]));
+  ASSERT_TRUE(view.pin_shard(0, kClusterId));
+
+  map = make_map(kDiscardedId, 3);
+  EXPECT_FALSE(view.accept_map(map, Address::resolve("127.0.0.1:3")));
+  EXPECT_TRUE(view.accept_map(map, replicas[1]));
+  EXPECT_EQ(map.shards.front().cluster_id, kClusterId);
+  map = make_map(kDiscardedId, 2);
+  EXPECT_TRUE(view.accept_map(map, replicas[0]));
+  EXPECT_EQ(view.find_location(0).value_or(ShardLocation()).primary, replicas[1]);
+
+  map = make_map(kDiscardedId, 4);
+  map.identity = ShardMapIdentity{.epoch = 4};
+  EXPECT_FALSE(view.accept_map(map, replicas[1]));
+}
+
+}  // namespace
+}  // namespace crpc::replication::detail
