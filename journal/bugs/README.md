@@ -70,6 +70,29 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A candidate repeated its fetch until the link carried little else](takeover-fetch-retries-collapse.md)
 - [A takeover replaced a legal response by `response_too_large`](takeover-loses-response-near-limit.md)
 - [Two disks on old snapshots outvoted a replica that lagged](two-old-snapshots-undetected.md)
+- [A shard is healthy although its backups cannot reach each other](backups-cut-apart-reported-healthy.md)
+- [Large completion records made a shard refuse every command](exited-old-clients-block-all-commands.md)
+- [Open: an extra shard of a recreated service starts empty](extra-shard-starts-empty.md)
+- [A large command that failed made its client report a rollback](failed-large-command-reports-rollback.md)
+- [Each refresh of a long list of host names stalled the client's thread](host-list-refresh-stalls-client.md)
+- [One IPv6 replica stops an IPv4 client at the next takeover](ipv6-backup-stalls-ipv4-client.md)
+- [Large results make a shard refuse small commands of the same method (open)](large-results-refuse-small-commands.md)
+- [Mixed election timeouts make a backup's readiness flap (open)](mixed-election-timeouts-flap-readiness.md)
+- [A moved primary wrote entry version 2 while a member ran version 0.2.0](moved-primary-writes-format-2.md)
+- [A new sharded session was bound to a cluster that no longer existed](new-session-inherits-former-cluster.md)
+- [A client of only ordinary methods keeps an expired handle](ordinary-calls-outlive-handle.md)
+- [A primary that alone cannot reach the store lets no backup rejoin](primary-without-store-blocks-rejoin.md)
+- [A burst of slow queries deposes one primary after another](query-burst-deposes-primary.md)
+- [A recovery counted a joiner as a second copy](recover-counts-a-joiner.md)
+- [A recovery discarded every update since the store's backup](recover-discards-back-to-store-backup.md)
+- [The tool did not ask a primary that had been replaced](recover-misses-replaced-primary.md)
+- [A replica's drain returns while a response is still being sent](replica-drain-loses-response.md)
+- [A restart or pause of the member that lacked a command let that command into the log](restart-bypasses-method-check.md)
+- [A rollback left a marker that contradicted a later id](rollback-leaves-stale-group-marker.md)
+- [A session rejected its own replicas of version 0.2.0 after a takeover](session-rejects-recovered-release-replicas.md)
+- [One hung query stops one primary after another](slow-query-stops-every-primary.md)
+- [After a power loss, a marker had another directory's inode](stale-marker-after-power-loss.md)
+- [A burst of `submit_command` starves the clients](submit-burst-starves-clients.md)
 
 ## Congestion, overload and loss
 
@@ -202,7 +225,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 
 ## Addresses, names and failover
 
-- [Open: a balanced session failed two calls as `redirected` after an outage](redirect-after-outage.md)
+- [A balanced session failed two calls as `redirected` after an outage](redirect-after-outage.md)
 - [A `Client` kept memory for every `MutableServerName`](client-keeps-mutable-names.md)
 - [After a failover, no large call succeeded for 30 s](dead-connection-holds-credits.md)
 - [Calls to one dead server filled the endpoint's queue](dead-server-fills-queue.md)
@@ -249,6 +272,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [On an ordered session, an idempotent retry waited for a down server](idempotent-retry-waits-for-down-server.md)
 - [An idle balanced session kept calling a server that had left its host name](idle-balanced-session-ignores-dns.md)
 - [A list of one address crashed a client that had a session to that address](one-address-list-crashes-client.md)
+- [A balanced session moved a retry back to the server that had refused it](balanced-retry-returns-to-refusing-server.md)
 
 ## Blocked and slow threads
 

@@ -11,4 +11,7 @@ again at a replay.
 was considered and not built: replicas pause, and agree on an abort if all have failed at that command. When memory is really exhausted, they may have failed at
 different allocations, with different partial changes, so that would trade an outage for wrong answers.
 
+**The same cause.** Every replica runs every command, so one that hangs or crashes stops all three too. A session also repeats a query that has crashed its primary,
+because it cannot tell that from any other crash. [A hung query](slow-query-stops-every-primary.md) is not repeated.
+
 **Tests.** `ACommandThatNoReplicaCanAllocateStopsAtMostOne` is the expected failure.
