@@ -244,9 +244,10 @@ void SimulatedShard::check_majority() {
 void SimulatedShard::observe_write(const ShardRecord& record) {
   print_trace("record {}: {}", record.revision, RecordText{record});
   const ShardRecord& previous = written_records_.back();
-  // No process may act on a record from before a restore.
+  if (first_cluster_id_ == 0 && record.epoch > 0) first_cluster_id_ = record.cluster_id;
+  // No process may act on a record from before a restore, so the checks keep the previous members.
   if (record.store_id != store_.get_store_id()) return;
-  has_started_other_cluster_ |= record.cluster_id != previous.cluster_id && record.epoch > 0 &&
+  has_started_other_cluster_ |= record.cluster_id != first_cluster_id_ && record.epoch > 0 &&
                                 std::ranges::all_of(record.members, [&](const Member& member) {
                                   return get_stored_position(member).index == 0;
                                 });

@@ -168,6 +168,9 @@ class SimulatedShard {
   std::array<Member, kReplicaCount> current_members_{};
   bool expects_loss_ = false;
   std::map<MemberId, bool> accepted_losses_;
+  /// That of the first record with an epoch. Even a swap on a restored record binds its members to that
+  /// cluster.
+  ClusterId first_cluster_id_ = 0;
   bool has_started_other_cluster_ = false;
   bool checks_majority_ = true;
   std::vector<SimulatedDisk> disks_;
