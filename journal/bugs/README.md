@@ -14,6 +14,13 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Stored responses block a former primary's log (open)](stored-responses-block-the-log.md)
 - [A slow copy never finishes with a small `max_log_bytes` (open)](slow-copy-never-finishes.md)
 - [A backup that gets no entries counts as healthy (open)](stuck-backup-counts-as-healthy.md)
+- [Lagging backups stop checkpoints (open)](lag-stops-checkpoints.md)
+- [A replica in a restart loop stops the others' checkpoints (open)](restart-loop-starves-checkpoints.md)
+- [A backup's unapplied commands prolong a takeover (open)](slow-backups-prolong-takeover.md)
+- [A failed `write_snapshot` makes the primary refuse calls (open)](failed-snapshot-stops-primary.md)
+- [Cancelling a snapshot blocks the log thread (open)](cancelled-snapshot-blocks-log-thread.md)
+- [A replica whose log thread hangs passes its probes (open)](hung-log-thread-reported-ready.md)
+- [A backup whose disk hangs is ready (open)](hung-disk-counts-as-healthy.md)
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)
 - [A backup behind a slow path stayed behind, and two of them stopped their shard](entries-time-out-on-a-slow-path.md)
 - [The reconnections of a takeover keep slow replicas overloaded](reconnections-collapse-a-shard.md)
