@@ -12,6 +12,11 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A full client queue blocked the search for the primary](full-queue-blocks-shard-search.md)
 - [A member that was being replaced could not recover its shard](replaced-member-cannot-recover.md)
 - [Stored responses block a former primary's log (open)](stored-responses-block-the-log.md)
+- [After a short pause, watches saturate a client thread with many shard connections (open)](watches-saturate-a-client-thread.md)
+- [A primary with a lossy link never hands over, and an unreachable one does so late (open)](lossy-primary-never-hands-over.md)
+- [Clients that fetch their results after a takeover cause further handovers (open)](resolving-clients-cause-handovers.md)
+- [A default session keeps 32 calls in flight to a shard with slow commits (open)](default-session-keeps-32-slots.md)
+- [Jitter between replicas slows a rebuild (open)](jitter-slows-rebuild.md)
 - [A slow copy never finishes with a small `max_log_bytes` (open)](slow-copy-never-finishes.md)
 - [A backup that gets no entries counts as healthy (open)](stuck-backup-counts-as-healthy.md)
 - [Lagging backups stop checkpoints (open)](lag-stops-checkpoints.md)
@@ -118,6 +123,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Congestion control did not limit deferred or withheld responses](deferred-responses-overflow-queue.md)
 - [The responses of deferred large requests took every slot](deferred-responses-take-all-slots.md)
 - [After a spike of large responses, a retrying session failed every call](expired-pulls-go-first.md)
+- [Heavy loss collapses the goodput, and a session stays with a lossy server (open)](heavy-loss.md)
 - [Unrelated open calls disable the copies of a fan-out](fan-out-beside-pending-calls.md)
 - [Fast requests lifted the limit of large responses, and failed with them](fast-requests-disable-response-limit.md)
 - [The first wave of a feasible incast timed calls out](incast-first-wave.md)

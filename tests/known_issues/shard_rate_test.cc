@@ -1,0 +1,83 @@
+// Open bugs that keep a healthy shard far below its capacity.
+
+#include <gtest/gtest-spi.h>
+
+#include "known_issues/shard_load_fixture.h"
+
+namespace crpc::replication::test {
+namespace {
+
+class KnownIssueShardRateTest : public ShardLoadFixture {
+ protected:
+  /// Stops the earlier load, and spreads `calls_per_second` over `session_count` new sessions.
+  void restart_load(int session_count, double calls_per_second, Duration start_interval = {},
+                    bool shares_connection = true) {
+    for (crpc::testing::CallStream& stream : streams) stream.stop_calls();
+    for (int index = 0; index < session_count; ++index) {
+      start_commands(*client, calls_per_second / session_count,
+                     {.connection_index = shares_connection ? 0 : ++connection_count});
+      simulation.run_for(start_interval);
+    }
+  }
+
+  /// Pauses the primary for 100 ms, and returns the goodput of the next 1.5 s.
+  double measure_goodput_after_pause() {
+    crpc::testing::Node& primary = get_node(wait_for_primary());
+    primary.pause();
+    simulation.run_for(100ms);
+    primary.resume();
+    return measure_goodput(1500ms);
+  }
+};
+
+// See journal/bugs/default-session-keeps-32-slots.md.
+TEST_F(KnownIssueShardRateTest, DefaultSessionAddsSlotsForCommitsOf3Milliseconds) {
+  start_shard();
+  for (const std::size_t index : {1, 2}) simulation.set_link(get_node(0), get_node(index), {.latency = 3ms});
+  restart_load(16, 20'000);
+  ASSERT_GT(measure_goodput(500ms), 18'000);
+  restart_load(1, 20'000);
+  simulation.run_for(2s);
+  const double goodput = measure_goodput(500ms);
+  ASSERT_GT(goodput, 8000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 18'000), "goodput");
+}
+
+// See journal/bugs/watches-saturate-a-client-thread.md. The calls use a fifth of the client's thread.
+TEST_F(KnownIssueShardRateTest, ThreadWithManyConnectionsRecoversFromAPauseOfThePrimary) {
+  client_options.hardware = {.cpu_per_datagram = 500us, .cpu_per_sent_datagram = 500us};
+  start_shard();
+  restart_load(10, 200, 20ms, /*shares_connection=*/false);
+  ASSERT_GT(measure_goodput_after_pause(), 160);
+  ASSERT_EQ(count_failures(), 0U);
+  restart_load(400, 200, 20ms, /*shares_connection=*/false);
+  ASSERT_GT(measure_goodput(1s), 160);
+  ASSERT_EQ(count_failures(), 0U);
+  const double goodput = measure_goodput_after_pause();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 160), "goodput");
+}
+
+// See journal/bugs/jitter-slows-rebuild.md.
+TEST_F(KnownIssueShardRateTest, JitterSlowsARebuildLittleMoreThanAConstantDelay) {
+  constexpr std::size_t kItemCount = 64;
+  configure_replica = {};
+  start_shard();
+  for (std::size_t index = 0; index < kItemCount; ++index) append_item(std::string(256 << 10, 'x'));
+  const auto measure_rebuild_ms = [this](const FaultOptions& faults) {
+    simulation.set_default_link({.faults = faults});
+    const TimePoint start_time = simulation.get_time();
+    get_node(2).restart();
+    EXPECT_TRUE(simulation.run_until([this] { return get_state(2).items.size() == kItemCount; }, 60s));
+    const Duration duration = simulation.get_time() - start_time;
+    wait_until_healthy();
+    return duration / 1ms;
+  };
+  const auto delayed_ms = measure_rebuild_ms({.delay = 1ms});
+  ASSERT_LT(delayed_ms, 250);
+  const auto jittered_ms = measure_rebuild_ms({.jitter = 1ms});
+  ASSERT_EQ(simulation.get_statistics().link_drops, 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(jittered_ms, 3 * delayed_ms), "jittered_ms");
+}
+
+}  // namespace
+}  // namespace crpc::replication::test
