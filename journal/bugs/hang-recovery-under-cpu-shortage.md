@@ -29,6 +29,11 @@ In 15 of the 17 records that were classified, only the lone 4 MB calls were late
 In another failure of `hang`, a lone call with a timeout of 10 s had been transmitted to the thread that then hung. That is correct: only that thread knows whether the call ran, so promise 1 forbids sending it elsewhere.
 The scenario's limit of 5 s does not allow for it, and was left unchanged.
 
+## On an idle host
+
+`tests/process/chaos/run overload-drain --seed 4101 --seconds 20`, with the Python client, also [missed the limit on reserved CPUs](../independent-check.md#chaos-scenarios): the lone 4 MB call took 6.1 s, and streams up to 4.6 s.
+A shortage of CPU is thus not required. One later run on a loaded host passed, with a recovery of 4.9 s. The test below covers only the shortage.
+
 ## In virtual time
 
 Each thread runs for 3 ms and then waits for its CPU, and one client makes one call at a time with 4 MiB in each direction.
