@@ -92,6 +92,10 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Mixed election timeouts make a backup's readiness flap (open)](mixed-election-timeouts-flap-readiness.md)
 - [A moved primary wrote entry version 2 while a member ran version 0.2.0](moved-primary-writes-format-2.md)
 - [A new sharded session was bound to a cluster that no longer existed](new-session-inherits-former-cluster.md)
+- [A session per call opened a connection for most calls](session-per-request-reconnects.md)
+- [A later session left the cluster of its seeds](later-session-leaves-its-seeds-cluster.md)
+- [A slow command made a finished query fail as hung](slow-command-fails-unrelated-query.md)
+- [A hung disk blocked the stop of an idle replica](frozen-disk-blocks-idle-stop.md)
 - [A client of only ordinary methods keeps an expired handle](ordinary-calls-outlive-handle.md)
 - [A primary that alone cannot reach the store lets no backup rejoin](primary-without-store-blocks-rejoin.md)
 - [A burst of slow queries deposes one primary after another](query-burst-deposes-primary.md)

@@ -7,7 +7,7 @@
 **Cause.** Such a session fetches no map, and joined any `ClusterView` with the same seeds that had not met another cluster. An idle view meets none.
 
 **Fix.** It joins a view that is bound to a cluster only if that cluster has answered within the last 0.1 s. The resolver's tick records the send time of the latest acknowledged packet, so the data path does nothing new.
-Otherwise the session gets a new view that inherits the ids and locations. Until a replica confirms them, that view follows another cluster at the address of a known replica, but not one that only has a seed's address.
+Otherwise the session gets a new view that inherits the ids and locations. Until a replica confirms them, that view follows [a seed](later-session-leaves-its-seeds-cluster.md) to another cluster, but only if another cluster has the address of a known replica.
 
 | Option | Outcome |
 |---|---|

@@ -128,13 +128,16 @@ bool ClusterView::accept_map(ShardMap& map, const Address& sender) {
   const bool is_accepted =
       map.shards.empty() ? is_trusted_replica : std::ranges::all_of(map.shards, is_own_shard);
   if (!is_accepted) {
-    if (std::ranges::none_of(locations_, [&](const auto& entry) {
-          return std::ranges::count(entry.second.replicas, sender) > 0;
-        }))
-      return false;
-    if (is_inherited_) {
+    const bool is_known_replica = std::ranges::any_of(
+        locations_, [&](const auto& entry) { return std::ranges::count(entry.second.replicas, sender) > 0; });
+    // The list is empty if the seeds' host names had no address at the creation.
+    const bool is_seed = seed_addresses_.empty() || std::ranges::count(seed_addresses_, sender) > 0;
+    if (is_inherited_ && is_seed && (is_known_replica || has_met_other_cluster_)) {
       trusted_ids_.clear();
       locations_.clear();
+      has_met_other_cluster_ = false;
+    } else if (!is_known_replica) {
+      return false;
     } else if (!map.identity) {
       for (ShardLocation& shard : map.shards)
         shard.cluster_id = find_expected_id(shard.shard_index).value_or(shard.cluster_id);

@@ -71,7 +71,7 @@ class ClusterView {
   /// must be able to follow.
   bool has_met_other_cluster_ = false;
   /// Its ids are those of an earlier view, and no replica has confirmed them. If another cluster has the
-  /// address of a known replica, this view moves to that cluster.
+  /// address of a known replica, this view moves to the other cluster that a seed states.
   bool is_inherited_ = false;
   /// About the latest time of record_contact.
   std::atomic<TimePoint> contact_time_{};

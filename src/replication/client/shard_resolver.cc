@@ -266,6 +266,7 @@ void ShardResolver::run_step() {
   if (is_shut_down_) return;
   // Without sessions the peer has no call, and the end of its last connection destroys it.
   if (peer_.get_session_count() == 0) {
+    record_contact();
     tick_time_ = TimePoint::max();
     return;
   }
@@ -292,7 +293,15 @@ void ShardResolver::advance_calls(TimePoint now) {
                           connect_time_ > now ? connect_time_ : TimePoint::max()}));
 }
 
+void ShardResolver::record_contact() {
+  for (const auto& [id, connection] : connections_) {
+    if (connection.core != nullptr && connection.state == ConnectionState::kOpen)
+      locator_->record_contact(connection.core->find_link()->recovery.get_acked_send_time());
+  }
+}
+
 void ShardResolver::run_tick(TimePoint now) {
+  record_contact();
   retained_calls_.release_delayed_calls(now);
   if (detect_stall(now)) {
     stall_time_ = std::min(stall_time_, now);
@@ -330,8 +339,6 @@ bool ShardResolver::detect_stall(TimePoint now) {
   bool has_stalled_call = false;
   for (auto& [id, connection] : connections_) {
     if (connection.core == nullptr) continue;
-    if (connection.state == ConnectionState::kOpen)
-      locator_->record_contact(connection.core->find_link()->recovery.get_acked_send_time());
     const TimePoint submit_time = connection.core->find_exchange()->get_oldest_submit_time();
     // The calls of an overloaded primary are old too, but each tick finds another as the oldest.
     const TimePoint previous_time = std::exchange(connection.oldest_submit_time, submit_time);
@@ -481,6 +488,7 @@ void ShardResolver::handle_open_result(std::uint64_t connection_id, Connection& 
     connection.core->find_exchange()->set_success_tracker(
         witness_.add_connection(connection_id, connection.proof, *response, checked_ids));
     connection.state = ConnectionState::kOpen;
+    locator_->record_contact(loop_.get_time());
     tick_time_ = std::min(tick_time_, loop_.get_time() + kTickInterval);
     connection.replicated_methods = response->replicated_methods;
     connection.core->find_exchange()->set_admission_paused(false);

@@ -72,6 +72,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
   void start_ticks(TimePoint now);
   void run_step();
   void advance_calls(TimePoint now);
+  /// Tells the ClusterView when the open connections were last acknowledged.
+  void record_contact();
   void run_tick(TimePoint now);
   Duration compute_tick_interval(TimePoint now) const;
   bool detect_stall(TimePoint now);

@@ -59,7 +59,8 @@ class LogStorage {
 
   /// Not an ordered operation. A power loss may undo the last few.
   virtual void save_commit_hint(const LogPosition& position) = 0;
-  /// Abandons all other operations, and blocks until `position` is durable or the disk has failed.
+  /// Abandons all other operations. Unless save_commit_hint has written `position` already, blocks until it
+  /// is durable or the disk has failed.
   virtual void save_final_commit_hint(const LogPosition& position) = 0;
   /// Not an ordered operation, but it precedes those of the groups that have not been started.
   virtual void save_shard_count(ClusterId cluster_id, std::uint32_t shard_count) = 0;

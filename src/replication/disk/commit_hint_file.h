@@ -37,9 +37,12 @@ class CommitHintFile {
     file_->write_bytes(0, std::array{get_layout_bytes(hint)});
     if (write_count_ % kWritesPerSync == 0) file_->sync_data();
     if (write_count_++ == 0) files_.sync_directory();
+    written_position_ = position;
   }
 
-  void write_position_durably(const LogPosition& position) {
+  /// Makes no system call if `position` was the last one written, so an idle replica stops without its disk.
+  void write_final_position(const LogPosition& position) {
+    if (position == written_position_) return;
     write_position(position);
     file_->sync_data();
   }
@@ -66,6 +69,7 @@ class CommitHintFile {
   const WireInteger<8> directory_id_;
   std::unique_ptr<File> file_;
   std::uint64_t write_count_ = 0;
+  std::optional<LogPosition> written_position_;
 };
 
 }  // namespace crpc::replication::detail

@@ -82,7 +82,7 @@ class DataDirectory final : public LogStorage {
 
   void save_final_commit_hint(const LogPosition& position) override {
     executor_->stop_tasks();
-    run_disk_task([&] { commit_hint_file_->write_position_durably(position); });
+    run_disk_task([&] { commit_hint_file_->write_final_position(position); });
   }
 
   void save_shard_count(ClusterId cluster_id, std::uint32_t shard_count) override {

@@ -109,8 +109,7 @@ void LogThread::shut_down() {
   const std::optional<LogPosition> final_commit = consensus_->get_final_commit();
   const ShardRecord record = final_commit ? *consensus_->get_record() : ShardRecord{};
   // A simulated stop is a crash.
-  if (host_.has_threads()) consensus_->save_final_commit_hint();
-  leave_shard("the replica was stopped");
+  leave_shard("the replica was stopped", host_.has_threads());
   if (final_commit && host_.has_threads()) store_final_commit(record, *final_commit);
 }
 
@@ -135,13 +134,15 @@ void LogThread::store_final_commit(ShardRecord record, const LogPosition& final_
   }
 }
 
-void LogThread::leave_shard(const std::string& reason) {
+void LogThread::leave_shard(const std::string& reason, bool saves_commit_hint) {
   failure_ = reason;
   pipeline_.stop_serving();
   publisher_.publish_status(nullptr, failure_, {});
   pipeline_.refuse_batches();
   shard_map_.stop_waiting();
   for (auto& entry : std::exchange(peer_calls_, {})) entry.second.refuse(failure_);
+  // It follows the callbacks, which a hung disk must not withhold.
+  if (saves_commit_hint) consensus_->save_final_commit_hint();
   consensus_.reset();
   storage_.reset();
   can_be_spared_ = true;
@@ -261,7 +262,7 @@ ReplicaStatus LogThread::refresh_status() {
 
 void LogThread::fail_replica(const std::string& reason) {
   if (has_failed()) return;
-  leave_shard("the replica has stopped after an error: " + reason);
+  leave_shard("the replica has stopped after an error: " + reason, false);
   host_.set_busy_poll(false);
   write_log(LogLevel::kError, failure_);
   if (options_.on_status_change) run_callback([&] { options_.on_status_change(get_status()); });

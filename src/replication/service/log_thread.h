@@ -104,7 +104,7 @@ class LogThread final : private ConsensusHost {
   /// Takes no further part in the shard, and frees the log and the data directory.
   /// Blocks.
   void store_final_commit(ShardRecord record, const LogPosition& final_commit);
-  void leave_shard(const std::string& reason);
+  void leave_shard(const std::string& reason, bool saves_commit_hint);
   void write_log(LogLevel level, std::string_view message) const;
   bool has_failed() const { return !failure_.empty(); }
 

@@ -137,6 +137,7 @@ bool OperationRunner::run_queries(ByteView operations, LogTime time, ByteBuffer&
     latest_input.store(reader.input.data(), std::memory_order_relaxed);
     run_operation<false>(reader);
   }
+  latest_input.store(nullptr, std::memory_order_relaxed);
   statistics_.queries_run += query_count;
   return operation_.was_time_read_;
 }

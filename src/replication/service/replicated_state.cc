@@ -87,6 +87,7 @@ bool ReplicatedState::run_queries(ByteView operations, LogTime time, ByteBuffer&
   try {
     return runner_.run_queries(operations, std::max(time, time_), results, latest_input);
   } catch (const std::bad_alloc&) {  // Earlier results have left no memory for a header or an error message.
+    latest_input.store(nullptr, std::memory_order_relaxed);
     results.truncate(offset);
     reject_operations(operations, 0, "the primary has no memory for the results of the queries", results);
     return false;

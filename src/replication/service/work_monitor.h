@@ -23,7 +23,7 @@ class WorkMonitor {
     end_time_.store(TimePoint::max(), std::memory_order_release);
   }
   void end_work(TimePoint now) { end_time_.store(now, std::memory_order_relaxed); }
-  /// The log thread stores the address of each query's input here before it runs the query.
+  /// The log thread stores the address of each query's input here while it runs the query.
   std::atomic<const std::byte*>& get_latest_query() { return latest_query_; }
 
   struct Verdict {
@@ -38,7 +38,8 @@ class WorkMonitor {
     const Step step{start_time_.load(std::memory_order_relaxed),
                     latest_query_.load(std::memory_order_relaxed)};
     const std::scoped_lock lock(mutex_);
-    if (std::exchange(step_, step) != step) step_time_ = step.query != nullptr ? now : step.start_time;
+    if (const Step previous = std::exchange(step_, step); previous != step)
+      step_time_ = step.query != nullptr || previous.start_time == step.start_time ? now : step.start_time;
     const Duration excess = now - step_time_ - kMaxBusyTimeouts * election_timeout;
     if (excess < Duration::zero()) return {.is_busy = true};
     return {step.query != nullptr && excess < kRefusalTimeouts * election_timeout, step.query};

@@ -125,6 +125,21 @@ TEST_F(ClusterIdentityTest, SessionsWithAStatedCountShareAConnectionThatIsInUse)
   EXPECT_EQ(get_machines().get_machine(0, 0).find_replica()->get_statistics().connections, 1);
 }
 
+TEST_F(ClusterIdentityTest, SessionPerCallSharesOneConnectionAfterAnIdlePeriod) {
+  start_cluster();
+  const auto call_on_new_session = [&] {
+    const ShardedSession session = open_session({.shard_count = 1});
+    expect_success(submit_command(session.get_shard(0)));
+  };
+  call_on_new_session();
+  simulation_.run_for(150ms);
+  for (int count = 0; count < 25; ++count) {
+    call_on_new_session();
+    simulation_.run_for(12ms);
+  }
+  EXPECT_LE(get_machines().get_machine(0, 0).find_replica()->get_statistics().connections, 2);
+}
+
 TEST_P(ClusterIdentitySessionTest, ShardThatIsCreatedAnewBesideARecoveredOneServesOnlyNewSessions) {
   start_cluster({.shard_count = 2});
   const ShardedSession session = open_session({.shard_count = GetParam()});

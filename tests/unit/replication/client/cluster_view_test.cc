@@ -1,4 +1,4 @@
-// The shard maps of release 0.2.0, which the simulated replicas cannot send.
+// Sequences of shard maps that the simulated replicas cannot send, such as those of release 0.2.0.
 
 #include "replication/client/cluster_view.h"
 
@@ -31,6 +31,31 @@ TEST(ClusterViewTest, KnownReplicaWithoutAnIdentityReportsATakeoverDespiteADisca
   map = make_map(kDiscardedId, 4);
   map.identity = ShardMapIdentity{.epoch = 4};
   EXPECT_FALSE(view.accept_map(map, replicas[1]));
+}
+
+TEST(ClusterViewTest, InheritedViewMovesOnlyToTheClusterOfASeed) {
+  constexpr std::uint64_t kClusterId = 5;
+  constexpr std::uint64_t kOtherId = 7;
+  const std::vector replicas{Address::resolve("127.0.0.1:1"), Address::resolve("127.0.0.1:2")};
+  const std::vector seeds{Address::resolve("127.0.0.1:3")};
+  const auto make_map = [&](std::uint64_t cluster_id) {
+    ShardMap map{cluster_id, 1, {{0, 2, 1, replicas[0], replicas, cluster_id}}, {}};
+    map.identity = ShardMapIdentity{.epoch = 2};
+    return map;
+  };
+  const ShardMap own_map = make_map(kClusterId);
+  const TimePoint start_time{std::chrono::hours(1)};
+  const auto idle_view = ClusterView::find_or_create(&seeds, "bank", seeds, &own_map, start_time);
+  const auto view =
+      ClusterView::find_or_create(&seeds, "bank", seeds, nullptr, start_time + std::chrono::seconds(1));
+  ASSERT_NE(view, idle_view);
+
+  ShardMap other_map = make_map(kOtherId);
+  EXPECT_FALSE(view->accept_map(other_map, seeds[0]));
+  EXPECT_FALSE(view->accept_map(other_map, replicas[1]));
+  EXPECT_EQ(view->get_expected_cluster_id(0), kClusterId);
+  EXPECT_TRUE(view->accept_map(other_map, seeds[0]));
+  EXPECT_EQ(view->get_expected_cluster_id(0), kOtherId);
 }
 
 }  // namespace

@@ -378,5 +378,15 @@ TEST(ReplicatedStateTest, AnUnregisteredMethodIsAnErrorUnlessThePrimaryHadNotReg
   EXPECT_EQ(holder.machine.join_items(), "a");
 }
 
+TEST(QueryInputTest, FinishedQueryIsNotPublishedAsRunning) {
+  StateHolder holder;
+  const ByteBuffer body = StateHolder::encode_command({}, "input", kListMethod);
+  ByteBuffer results;
+  std::atomic<const std::byte*> latest_input{nullptr};
+  holder.state.run_queries(body.get_view().subspan(sizeof(detail::RunHeader)), {}, results, latest_input);
+  ASSERT_GT(results.size(), 0U);
+  EXPECT_EQ(latest_input.load(), nullptr);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test

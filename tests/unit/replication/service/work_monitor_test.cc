@@ -27,5 +27,21 @@ TEST(WorkMonitorTest, EachQueryOfATurnHasItsOwnLimit) {
       monitor.check_work(now + WorkMonitor::kRefusalTimeouts * kElectionTimeout, kElectionTimeout).is_busy);
 }
 
+TEST(WorkMonitorTest, CommandAfterAQueryHasItsOwnLimit) {
+  constexpr Duration kElectionTimeout = std::chrono::milliseconds(50);
+  constexpr Duration kLimit = WorkMonitor::kMaxBusyTimeouts * kElectionTimeout;
+  const std::byte input{};
+  WorkMonitor monitor;
+  const TimePoint start_time{std::chrono::hours(1)};
+  monitor.begin_work(start_time);
+  monitor.get_latest_query() = &input;
+  ASSERT_TRUE(monitor.check_work(start_time + kLimit, kElectionTimeout).is_busy);
+  monitor.get_latest_query() = nullptr;
+  EXPECT_TRUE(monitor.check_work(start_time + kLimit, kElectionTimeout).is_busy);
+  const WorkMonitor::Verdict verdict = monitor.check_work(start_time + 2 * kLimit, kElectionTimeout);
+  EXPECT_FALSE(verdict.is_busy);
+  EXPECT_EQ(verdict.hung_query, nullptr);
+}
+
 }  // namespace
 }  // namespace crpc::replication::detail

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "replication/disk/commit_hint_file.h"
 #include "replication/disk/disk_format.h"
 #include "replication/testing/simulated_disk.h"
 #include "unit/replication/storage/storage_fixture.h"
@@ -312,6 +313,21 @@ TEST(DataDirectory, FullDiskIsAFinalErrorThatNamesTheFile) {
   EXPECT_EQ(log.get_storage().get_progress().durable_operation, 0U);
   log.close_storage();
   EXPECT_EQ(directory.open_log().get_model(), sample);
+}
+
+TEST(DataDirectory, FinalCommitHintUsesTheDiskOnlyForANewPosition) {
+  for (const LogIndex final_index : {7U, 8U}) {
+    SimulatedFileSystem files(1);
+    CommitHintFile hint_file(files, 1);
+    for (const LogIndex index : {6U, 7U}) hint_file.write_position({1, index});
+    files.fail_after_operations(0);
+    const auto write_final_position = [&] { hint_file.write_final_position({1, final_index}); };
+    if (final_index == 7) {
+      EXPECT_NO_THROW(write_final_position());
+    } else {
+      EXPECT_THAT(write_final_position, throws_error("commit"));
+    }
+  }
 }
 
 TEST(DataDirectory, AnyChangedByteIsReportedAndChangesNoFile) {
