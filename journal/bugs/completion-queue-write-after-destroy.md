@@ -14,3 +14,5 @@
 refuses submissions.
 
 **Tests.** `CApiTest.CompletionIsNotTakenBeforeTheLastWriteToItsQueue` holds the thread inside the write with a full, blocking eventfd. `CApiTest.InheritedCompletionQueueIsEmptyAndTakesNoCall`.
+
+A model tester showed the effect of `fork` with the script `inherited-completion-queue-stalls-parent`: the child took the wake-up of its parent. It passes with this fix.

@@ -6,6 +6,6 @@
 
 **Fix.** That cache is off. Each new connection reads the file, as it already read the client's certificate.
 
-**Found beside it,** by reading: `https://a,b,c` sent plain HTTP to b and c, and the sockets survived `exec`. A member without a scheme now uses TLS if any other does, and the sockets are close-on-exec.
+**Found beside it:** `https://a,b,c` sent plain HTTP to b and c (the script `https-member-list-sends-plain-http`), and the sockets survived `exec`. A member without a scheme now uses TLS if any other does, and the sockets are close-on-exec.
 
 **Tests.** `EtcdStore.NewConnectionUsesThePresentContentsOfTheCaFile`, `OneHttpsMemberEnablesTlsForThoseWithoutAScheme` and `HedgedHttpClient.ConnectionsAreClosedByExec`.

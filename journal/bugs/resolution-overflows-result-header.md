@@ -12,3 +12,5 @@ check.
 **Cost.** A result within 2 MiB of 1 GiB, with its input, is not delivered after a takeover.
 
 **Tests.** `ARecordThatCouldOverflowTheResultOfAResolutionIsReportedAsTooLarge`, `AnOversizedResultIsAnAbortInsteadOfAnAllocation`.
+
+A model tester later showed it on real processes, with the script `result-near-1-gib-never-resolves`, which passes with this fix.

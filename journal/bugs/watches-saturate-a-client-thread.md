@@ -1,6 +1,6 @@
 # After a short pause, watches saturate a client thread with many shard connections (open)
 
-**Found by** a model tester, with the script `watches-saturate-a-client-thread`.
+**Found by** a model tester, with the script `known-h5-watches-saturate-a-client-thread`.
 
 **Symptom.** Each client thread has 4,000 shard connections, and the primaries pause once for 100 ms. The rate stays under half for 3 to 8 s, and 42,000 to 107,000 calls fail. With a tenth of the connections none does.
 In virtual time, a slow thread with 400 connections finishes 3 of 300 calls in the next 1.5 s, and submits ten requests of the library for each of the application.
