@@ -46,7 +46,7 @@ def create_parser() -> argparse.ArgumentParser:
     replicated.add_argument("--creation-seconds", type=float, default=10, help="time before the first phase")
     replicated.add_argument("--shards-per-server", type=int, default=1, help="primaries of each server")
     replicated.add_argument("--seed-shards", type=int, default=1, help="shards whose replicas are seeds")
-    replicated.add_argument("--election-timeout-ms", type=int, default=50, help="of the replicas")
+    replicated.add_argument("--election-timeout-ms", type=int, help="of the replicas, if not the default")
     replicated.add_argument("--etcd-election-timeout-ms", type=int, default=1000, help="of etcd")
     replicated.add_argument("--chunk-rate", type=float, default=500_000, help="bytes/s of each shard")
     replicated.add_argument("--durable", action="store_true", help="give each replica a data directory")

@@ -129,10 +129,11 @@ class ReplicatedScenario(Scenario):
                     flags += ["--chunk-peers", replicas[1], "--chunk-rate", self.arguments.chunk_rate]
                 if self.arguments.durable:
                     flags += ["--data-directory", self.arguments.data_directory / f"{address}{suffix}"]
+                if self.arguments.election_timeout_ms:
+                    flags += ["--election-timeout-ms", self.arguments.election_timeout_ms]
                 self.services[address] = self.machine.start_process(
                     f"shard {shard_index}{suffix}", self.ledger, "serve", *self.service_flags, *flags,
-                    "--listen", address, "--http-listen", address,
-                    "--election-timeout-ms", self.arguments.election_timeout_ms)
+                    "--listen", address, "--http-listen", address)
 
     def scrape_replicas(self, label: str) -> None:
         for address in self.services if self.role == "server" else ():
