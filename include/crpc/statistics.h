@@ -124,6 +124,15 @@ struct KeyStatistics {
   X(fragments_transferred, counter, "Fragments pushed or pulled, retransmissions included")               \
   X(fragment_retransmissions, counter, "Fragments pushed or pulled again")                                \
   X(probes_sent, counter, "Datagrams sent because the PTO expired")                                       \
+  X(keepalives_sent, counter, "Empty datagrams that confirm a connection or keep it alive")               \
+  X(watermarks_sent, counter, "Datagrams sent only to release answers")                                   \
+  X(polls_sent, counter, "Datagrams without new calls that ask for outcomes")                             \
+  X(repeat_datagrams_sent, counter, "Datagrams that repeat, query or cancel calls, except probes")        \
+  X(bulk_datagrams_sent, counter, "Datagrams that push or pull fragments")                                \
+  X(mtu_probes_sent, counter, "Datagrams of path MTU searches")                                           \
+  X(closes_sent, counter, "Datagrams that close an outgoing connection")                                  \
+  X(hellos_sent, counter, "HELLOs that ask for a connection, retransmissions included")                   \
+  X(route_probes_sent, counter, "HELLOs that test a route, or ask for an incarnation or version")         \
   X(handshakes_completed, counter, "Outgoing connections established")                                    \
   X(connections_lost, counter, "Outgoing connections ended by a reset, a restart or the give-up timeout") \
   X(queued_calls, gauge, "Calls that wait for a slot")                                                    \
@@ -140,6 +149,8 @@ struct KeyStatistics {
   X(slow_handler_nanoseconds, counter, "Time in slow inline handlers")                                    \
   X(calls_refused, counter, "Calls that the server or a handler refused as not executed")                 \
   X(duplicate_requests, counter, "Requests recognized as duplicates")                                     \
+  X(bare_acks_sent, counter, "Replies without any frame")                                                 \
+  X(hello_answers_sent, counter, "WELCOME and NOTICE datagrams sent")                                     \
   X(resets_sent, counter, "RESET datagrams sent")                                                         \
   X(wrong_service_handshakes, counter, "Handshakes refused because they expected another service name")   \
   X(connections_expired, counter, "Incoming connections forgotten after the idle timeout")                \

@@ -374,6 +374,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   } else if (now >= get_keepalive_time(now)) {
     if (!liveness_.has_ack()) close_abandoned_connection(peer_, get_route(), link_->incarnation, now);
     liveness_.record_keepalive();
+    ++context_.statistics.keepalives_sent;
     link_->send_probe(false, now);
   } else {
     link_->scheduler.send_due_small_batch(is_validated(now), now);

@@ -197,6 +197,7 @@ void ConnectionLink::send_probe(bool copies_frames, TimePoint now) {
 void ConnectionLink::send_close(bool is_final, TimePoint now) {
   PacketBuilder builder = begin_control_datagram(now);
   builder.write_frame<CloseFrame>(is_final ? CloseFrame::kFinalFlag : std::uint8_t{0});
+  ++context_.statistics.closes_sent;
   builder.send_batch();
 }
 

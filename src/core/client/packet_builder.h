@@ -38,6 +38,10 @@ class PacketBuilder {
   Duration get_smoothed_rtt() const { return recovery_.get_rtt().get_smoothed_rtt(); }
   BatchWriter& get_writer() const { return writer_; }
   bool is_empty() const { return writer_.get_used_bytes() == sizeof(ClientHeader); }
+  /// Returns the type of the current datagram's first frame. Requires !is_empty().
+  FrameType get_first_frame_type() const {
+    return static_cast<FrameType>(writer_.get_datagram_start()[sizeof(ClientHeader)]);
+  }
 
   /// Makes room for `byte_count` bytes, if need be in a new datagram. False if the batch or the window is
   /// full.

@@ -24,6 +24,12 @@ constexpr int kMinHostLagDivisor = 6;
 constexpr int kMaxNetworkLagDivisor = 16;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
 
+/// Returns the counter of a datagram without new calls that starts with a frame of `type`.
+Counter& select_datagram_counter(Statistics& statistics, FrameType type) {
+  if (type == FrameType::kPing || type == FrameType::kRelease) return statistics.watermarks_sent;
+  return type == FrameType::kPoll ? statistics.polls_sent : statistics.repeat_datagrams_sent;
+}
+
 }  // namespace
 
 void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time, Duration hold_duration) {
@@ -174,8 +180,12 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   exchange_.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0);
   if (is_poll_charged) builder.add_answer_bytes(builder.get_free_answer_bytes());
   // The difference includes the calls that were shed.
-  if (unsent_count > exchange_.get_unsent_count() && !builder.is_empty())
+  if (unsent_count > exchange_.get_unsent_count() && !builder.is_empty()) {
     schedule_copies(builder, unsent_count - exchange_.get_unsent_count());
+  } else if (!builder.is_empty()) {
+    select_datagram_counter(context_.statistics, builder.get_first_frame_type()) +=
+        builder.get_writer().get_datagram_count();
+  }
   builder.send_frames();
   // If every call was shed, no packet has left, and no ack will come.
   if (has_new_calls && channel_.next_packet_number > first_packet_number)
@@ -223,6 +233,7 @@ void SendScheduler::schedule_copies(PacketBuilder& builder, std::size_t call_cou
   if (datagram_count == 1 && lag.host < base_rtt && lag.host > base_rtt / kMinHostLagDivisor &&
       lag.network < base_rtt / kMaxNetworkLagDivisor && builder.begin_packet()) {
     exchange_.write_request_copies(builder, sequences);
+    ++context_.statistics.repeat_datagrams_sent;
     burst_.copy_time = now + overdue_delay;
   }
 }
@@ -244,7 +255,9 @@ void SendScheduler::send_copies(TimePoint now) {
   if (!has_spare_capacity() || get_small_pacer().get_free_window() == 0) return;
   PacketBuilder builder = make_builder(TrafficClass::kSmall, get_small_pacer().get_free_window(), now);
   exchange_.write_request_copies(builder, burst_.copied_sequences);
+  const std::uint64_t first_packet_number = channel_.next_packet_number;
   builder.send_frames();
+  context_.statistics.repeat_datagrams_sent += channel_.next_packet_number - first_packet_number;
 }
 
 // Back-to-back batches would queue ahead of small calls, in the socket of either host.
@@ -292,7 +305,9 @@ void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
     max_pull_bytes = std::min(max_pull_bytes, kMaxPulledBytesPerPacket);
   exchange_.write_bulk_frames(builder, max_pull_bytes);
   context_.pull_pacer.record_pull(builder.get_batch_answer_bytes(), now);
+  const std::uint64_t first_packet_number = channel_.next_packet_number;
   builder.send_frames();
+  context_.statistics.bulk_datagrams_sent += channel_.next_packet_number - first_packet_number;
 
   const auto byte_count = static_cast<std::int64_t>(pacer.get_bytes_in_flight() - previous_bytes);
   next_bulk_time_ = now + get_bulk_interval(now) * byte_count / std::int64_t{kMaxBatchBytes};
@@ -313,8 +328,11 @@ void SendScheduler::detect_idle_flows() {
 
 PacketBuilder SendScheduler::begin_batch(TrafficClass traffic_class, std::size_t window_bytes,
                                          TimePoint now) {
-  if (mtu_.has_work(now)) [[unlikely]]
+  if (mtu_.has_work(now)) [[unlikely]] {
+    const std::uint64_t first_packet_number = channel_.next_packet_number;
     mtu_.send_probes([&] { return make_builder(traffic_class, kMaxBatchBytes, now); }, now);
+    context_.statistics.mtu_probes_sent += channel_.next_packet_number - first_packet_number;
+  }
   return make_builder(traffic_class, window_bytes, now);
 }
 

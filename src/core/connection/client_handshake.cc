@@ -36,6 +36,9 @@ void send_hello_datagram(CoreContext& context, const HandshakeId& id, KeyId key_
                     .dialled_port = route.address.port,
                     .client_id = context.client_id >> 40 | kKeyRangeFlag};
   std::ranges::copy(context.key_ring.get_offered_key_ids(scope), std::back_inserter(parameters.key_ids));
+  ++(purpose == HelloPurpose::kConnect || purpose == HelloPurpose::kInspect
+         ? context.statistics.hellos_sent
+         : context.statistics.route_probes_sent);
   context.send_handshake_message(route.get_local_address(), route.address, hello, parameters);
 }
 

@@ -319,6 +319,7 @@ void HandshakeResponder::send_welcome(const ReceivedHello& received, const Serve
                         .idle_timeout_ms = static_cast<std::uint64_t>(options.tuning.idle_timeout /
                                                                       std::chrono::milliseconds(1)),
                         .owns_address = owns_dialled_address(received)};
+  ++context_.statistics.hello_answers_sent;
   context_.send_handshake_message(
       received.destination, received.source, welcome,
       {.key_exchange = key_exchange, .service_name = context_.options.service_name.get_text()});
@@ -331,6 +332,7 @@ void HandshakeResponder::send_key_rejection(const ReceivedHello& received) {
                       received.hello.handshake,
                       NoticeReason::kKeyNotAccepted,
                       value};
+  ++context_.statistics.hello_answers_sent;
   context_.send_handshake_message(received.destination, received.source, notice, {});
 }
 
@@ -344,6 +346,7 @@ void HandshakeResponder::send_notice(const ReceivedHello& received, NoticeReason
                       owns_dialled_address(received)};
   HandshakeParameters parameters{.retry_delay_us = retry_delay_us};
   if (states_service_name) parameters.service_name = context_.options.service_name.get_text();
+  ++context_.statistics.hello_answers_sent;
   context_.send_handshake_message(received.destination, received.source, notice, parameters);
 }
 

@@ -71,6 +71,7 @@ void ReplyWriter::send_reply() {
   if (acks == nullptr) write_ack_header(ack, now);
   if (acks == nullptr || write_queued_acks(*acks, ack, now)) {
     const std::size_t datagram_count = writer_.get_datagram_count();
+    if (datagram_count == 1 && !has_frames()) ++context_.statistics.bare_acks_sent;
     if (has_new_answer && is_repeatable_ && datagram_count <= connection_->owed_copy_count) [[unlikely]] {
       connection_->owed_copy_count -= static_cast<std::uint8_t>(datagram_count);
       writer_.end_batch_twice(now);
