@@ -114,7 +114,9 @@ class Consensus::Implementation {
       if (is_tick) run_tick();
       poll_parts();
     }
-    return now + (next_tick_time_ - process_.now);
+    const RunTime poll_time =
+        primary_ ? std::min(next_tick_time_, primary_->get_poll_time()) : next_tick_time_;
+    return now + (poll_time - process_.now);
   }
 
   ConsensusRole get_role() const {

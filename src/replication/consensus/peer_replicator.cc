@@ -9,6 +9,8 @@ namespace {
 constexpr int kMaxUnansweredHeartbeats = 8;
 constexpr int kMaxBackoffExponent = 4;
 constexpr int kBackoffTimeouts = 100;
+/// An entry's epoch and size in a message.
+constexpr std::uint64_t kEntryFramingBytes = 12;
 
 }  // namespace
 
@@ -31,6 +33,13 @@ LogIndex PeerReplicator::get_retention_index() const {
   if (peer_.id != 0 && !can_receive_entries()) return log.get_last_index();
   const LogIndex index = report_.is_matched ? report_.match_index : common_index_.value_or(0);
   return log.count_bytes_after(index) <= process_->options.max_log_bytes ? index : log.get_last_index();
+}
+
+std::uint64_t PeerReplicator::count_unsent_bytes() const {
+  const ReplicatedLog& log = process_->log;
+  const LogIndex index = std::max(sent_index_.value_or(0), log.get_base().index);
+  return log.count_bytes_after(index) -
+         (log.get_last_index() - index) * (kEntryHeaderBytes - kEntryFramingBytes);
 }
 
 bool PeerReplicator::handle_report(const Member& sender, BackupReport report) {
@@ -92,10 +101,19 @@ void PeerReplicator::send_entries(const PrimaryProgress& progress) {
 void PeerReplicator::send_heartbeat(const HeartbeatRequest& heartbeat) {
   process_->send_request(peer_.address, Lane::kControl, heartbeat);
   sent_round_ = heartbeat.progress.round;
+  postponed_round_ = 0;
   ++unanswered_heartbeat_count_;
+  record_send_time();
+}
+
+bool PeerReplicator::try_postpone_heartbeat() {
+  if (postponed_round_ != 0 || process_->now - send_time_ >= process_->get_tick_interval() / 2) return false;
+  postponed_round_ = process_->round;
+  return true;
 }
 
 bool PeerReplicator::needs_heartbeat(std::uint64_t round) const {
+  if (postponed_round_ != 0 && sent_round_ >= postponed_round_) return true;
   return sent_round_ < round && unanswered_heartbeat_count_ < kMaxUnansweredHeartbeats &&
          can_receive_entries();
 }
@@ -149,6 +167,12 @@ void PeerReplicator::record_sent_message(LogIndex last_index) {
   sent_bytes_ += bytes;
   sent_index_ = last_index;
   sent_round_ = process_->round;
+  record_send_time();
+}
+
+void PeerReplicator::record_send_time() {
+  send_time_ = process_->now;
+  timer_.record_message(sent_index_.value_or(0), sent_round_, send_time_);
 }
 
 void PeerReplicator::rewind_pipeline() {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "replication/consensus/process_state.h"
+#include "replication/consensus/response_timer.h"
 
 namespace crpc::replication::detail::agreement {
 
@@ -17,6 +18,7 @@ class PeerReplicator {
   const Member& get_process() const { return peer_; }
   const BackupReport& get_report() const { return report_; }
   RunTime get_response_time() const { return response_time_; }
+  RunTime get_send_time() const { return send_time_; }
   bool has_responded_within(Duration age) const {
     return peer_.id != 0 && process_->now - response_time_ < age;
   }
@@ -33,6 +35,10 @@ class PeerReplicator {
   bool has_applied_backlog() const { return has_applied_backlog_; }
   /// The entries after the result should be retained for it.
   LogIndex get_retention_index() const;
+  /// Returns about the size on the wire of the entries that it was not sent.
+  std::uint64_t count_unsent_bytes() const;
+  Duration get_median_latency() const { return timer_.get_median(); }
+  Duration estimate_latency() const { return timer_.estimate_latency(process_->now); }
 
   /// Returns false if the report is outdated or impossible.
   bool handle_report(const Member& sender, BackupReport report);
@@ -40,10 +46,16 @@ class PeerReplicator {
   void offer_last_entry(const Buffer& message);
   void send_entries(const PrimaryProgress& progress);
   void send_heartbeat(const HeartbeatRequest& heartbeat);
-  /// Whether a barrier of `round` needs a heartbeat, because no entry has carried it.
+  /// Lets the heartbeat of this tick share the datagram of the next entry. Returns false if the peer was sent
+  /// nothing for half a tick, or the previous heartbeat is still postponed.
+  bool try_postpone_heartbeat();
+  /// Whether a barrier of `round` needs a heartbeat, because no entry has carried it, or a postponed
+  /// heartbeat can leave with an entry.
   bool needs_heartbeat(std::uint64_t round) const;
   /// Rewinds the pipeline if it has stalled.
   void handle_tick();
+  /// Follows handle_report, once the process's time is current.
+  void measure_latency() { timer_.record_report(report_, process_->now); }
 
  private:
   struct SentMessage {
@@ -54,6 +66,7 @@ class PeerReplicator {
   void measure_backlog();
   bool has_window() const;
   void record_sent_message(LogIndex last_index);
+  void record_send_time();
   void rewind_pipeline();
 
   ProcessState* process_;
@@ -71,6 +84,10 @@ class PeerReplicator {
   RunTime rewind_time_{};
   int rewind_count_ = 0;
   std::uint64_t sent_round_ = 0;
+  RunTime send_time_{};
+  /// The round of the tick whose heartbeat has not left, or zero.
+  std::uint64_t postponed_round_ = 0;
+  ResponseTimer timer_;
   int unanswered_heartbeat_count_ = 0;
   /// What was committed at `backlog_time_`, and how long the peer took to apply the previous such index.
   LogIndex backlog_index_ = 0;

@@ -33,13 +33,22 @@ LogIndex Primary::append_entry(Buffer buffer) {
   encode_in_place(process_.create_message(AppendRequest{get_progress(), {log.get_last_position(), {entry}}}),
                   buffer);
   log.append_entry(std::move(entry));
-  for (PeerReplicator& peer : peers_) peer.offer_last_entry(buffer);
+  select_backups();
+  for (PeerReplicator& peer : peers_)
+    if (!selector_.is_deferred(peer)) peer.offer_last_entry(buffer);
   return log.get_last_index();
+}
+
+BarrierId Primary::start_barrier() {
+  barrier_round_ = ++process_.round;
+  select_backups();
+  return barrier_round_;
 }
 
 void Primary::update_record(const ShardRecord& record) {
   membership_.update_record(record);
   peers_.set_addresses(process_, list_addresses(record));
+  is_steady_ = false;
 }
 
 void Primary::handle_report(const Member& sender, BackupReport report) {
@@ -57,8 +66,11 @@ void Primary::handle_tick(const BackupReport& own_report) {
   copies_.handle_tick(own_report);
   if (copies_.take_handover_request()) departures_.request_handover({});
   departures_.handle_tick();
+  is_steady_ = is_steady();
   for (PeerReplicator& peer : peers_) {
     peer.handle_tick();
+    if (is_steady_ && peer.try_postpone_heartbeat()) continue;
+    if (selector_.is_deferred(peer)) selector_.end_deferral();
     send_heartbeat(peer);
   }
 }
@@ -69,18 +81,37 @@ void Primary::announce_primary(const Address& address) {
 
 void Primary::poll() {
   advance_quorum();
+  selector_.poll();
   LogIndex retention_index = copies_.get_retention_index();
   for (PeerReplicator& peer : peers_) {
+    peer.measure_latency();
+    retention_index = std::min(retention_index, peer.get_retention_index());
+    if (selector_.is_deferred(peer)) continue;
     peer.send_entries(get_progress());
     if (peer.needs_heartbeat(barrier_round_) && membership_.is_possible_member(peer.get_process().id))
       send_heartbeat(peer);
-    retention_index = std::min(retention_index, peer.get_retention_index());
   }
   process_.log.compact(retention_index);
 }
 
 PrimaryProgress Primary::get_progress() const {
   return {process_.round, process_.log.get_commit_index(), process_.get_quorum_age_us(quorum_time_)};
+}
+
+bool Primary::is_steady() const {
+  const auto is_steady_backup = [&](const PeerReplicator& peer) {
+    return membership_.is_member(peer.get_process().id) && peer.is_current() &&
+           peer.get_report().leave_state == LeaveState::kStaying;
+  };
+  return std::ranges::distance(peers_) == kReplicaCount - 1 &&
+         std::ranges::all_of(peers_, is_steady_backup) && membership_.is_member(process_.self.id) &&
+         !membership_.has_pending_members() && process_.leave_state == LeaveState::kStaying &&
+         process_.copy_order.source_id == 0 && departures_.get_successor_id() == 0;
+}
+
+// With data directories, a commit takes the faster two of three syncs, so both backups start theirs at once.
+void Primary::select_backups() {
+  is_steady_&& process_.storage == nullptr ? selector_.select_backup() : selector_.end_deferral();
 }
 
 void Primary::advance_quorum() {

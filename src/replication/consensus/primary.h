@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "replication/consensus/backup_selector.h"
 #include "replication/consensus/copy_scheduler.h"
 #include "replication/consensus/departures.h"
 #include "replication/consensus/membership.h"
@@ -28,9 +29,11 @@ class Primary {
   const Membership& get_membership() const { return membership_; }
   const CopyScheduler& get_copy_scheduler() const { return copies_; }
   Departures& get_departures() { return departures_; }
+  /// Returns when poll has work before the next tick, or RunTime::max().
+  RunTime get_poll_time() const { return selector_.get_hedge_time(); }
 
   LogIndex append_entry(Buffer buffer);
-  BarrierId start_barrier() { return barrier_round_ = ++process_.round; }
+  BarrierId start_barrier();
   /// For a newer record of the same epoch.
   void update_record(const ShardRecord& record);
   void handle_report(const Member& sender, BackupReport report);
@@ -41,6 +44,10 @@ class Primary {
 
  private:
   PrimaryProgress get_progress() const;
+  /// Whether all three members are current, and no change, copy, handover or stop is under way.
+  bool is_steady() const;
+  /// Precedes the sending of an entry or a barrier.
+  void select_backups();
   void advance_quorum();
   void send_heartbeat(PeerReplicator& peer);
 
@@ -51,9 +58,12 @@ class Primary {
   Membership membership_;
   CopyScheduler copies_;
   Departures departures_;
+  BackupSelector selector_{process_, peers_};
   /// When a majority had last responded.
   RunTime quorum_time_;
   std::uint64_t barrier_round_ = 0;
+  /// As of the latest tick.
+  bool is_steady_ = false;
 };
 
 }  // namespace crpc::replication::detail::agreement

@@ -1,0 +1,95 @@
+#include "known_issues/shard_load_fixture.h"
+
+namespace crpc::replication::test {
+namespace {
+
+/// The sum of the datagrams that the replicas send and receive, by their other end.
+struct DatagramsPerCall {
+  double with_clients = 0;
+  double with_replicas = 0;
+};
+
+class DatagramCountTest : public ShardLoadFixture {
+ protected:
+  void start_load(std::size_t connection_count, double calls_per_second) {
+    for (std::size_t index = 0; index < connection_count; ++index) {
+      const SessionOptions session_options{.connection_index = static_cast<std::uint32_t>(index)};
+      start_commands(*client, calls_per_second / static_cast<double>(connection_count), session_options);
+    }
+  }
+  bool is_replica(const Address& address) {
+    return address.ip == get_node(0).get_address().ip || address.ip == get_node(1).get_address().ip ||
+           address.ip == get_node(2).get_address().ip;
+  }
+  DatagramsPerCall count_datagrams(Duration duration) {
+    DatagramsPerCall counts;
+    simulation.set_send_filter([&](const crpc::testing::Datagram& datagram) {
+      if (is_replica(datagram.source) && is_replica(datagram.destination)) {
+        counts.with_replicas += 2;
+      } else {
+        ++counts.with_clients;
+      }
+      return crpc::testing::Verdict::kForward;
+    });
+    const double call_count = measure_goodput(duration) * (duration / 1.0s);
+    simulation.set_send_filter({});
+    EXPECT_EQ(count_failures(), 0U);
+    return {counts.with_clients / call_count, counts.with_replicas / call_count};
+  }
+  /// Covers the latest measure_goodput.
+  Duration get_latency(double quantile) const {
+    LatencyHistogram latency;
+    for (const crpc::testing::CallStream& stream : streams) latency += stream.latency;
+    return latency.get_quantile(quantile);
+  }
+  crpc::testing::Node& get_backup(std::size_t index) {
+    return get_node((wait_for_primary() + 1 + index) % kReplicaCount);
+  }
+};
+
+TEST_F(DatagramCountTest, RareCallTakesOneExchangeWithOneBackup) {
+  simulation.set_default_link({.faults = {.loss = 0.01}});
+  start_shard();
+  start_load(148, 770);
+  simulation.run_for(1s);
+  EXPECT_LT(count_datagrams(3s).with_replicas, 5.2);
+}
+
+TEST_F(DatagramCountTest, CommitsDoNotWaitForTheSlowerBackup) {
+  start_shard();
+  start_load(1, 770);
+  crpc::testing::Node& primary = get_node(wait_for_primary());
+  for (const std::size_t slow_index : {0U, 1U}) {
+    simulation.set_link(primary, get_backup(slow_index), {.latency = 1ms});
+    simulation.set_link(primary, get_backup(1 - slow_index), {});
+    simulation.run_for(1s);
+    EXPECT_LT(count_datagrams(1s).with_replicas, 5.5);
+    EXPECT_LT(get_latency(1), 100us);
+  }
+}
+
+TEST_F(DatagramCountTest, PausedBackupDelaysACommitByAboutTwoRoundTrips) {
+  start_shard();
+  start_load(1, 770);
+  for (std::size_t round = 0; round < 6; ++round) {
+    simulation.run_for(500ms);
+    crpc::testing::Node& backup = get_backup(round % 2);
+    backup.pause();
+    EXPECT_GT(measure_goodput(100ms), 500);
+    EXPECT_LT(get_latency(1), 5 * 20us);
+    backup.resume();
+  }
+}
+
+TEST_F(DatagramCountTest, BothBackupsApplyACommandWithinTwoTicks) {
+  start_shard();
+  for (std::size_t count = 1; count <= 50; ++count) {
+    ASSERT_EQ(append_item(""), "");
+    simulation.run_for(options.replica.election_timeout / 5 + 100us);
+    for (std::size_t index = 0; index < kReplicaCount; ++index)
+      ASSERT_EQ(get_state(index).items.size(), count);
+  }
+}
+
+}  // namespace
+}  // namespace crpc::replication::test
