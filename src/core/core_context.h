@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -24,6 +25,7 @@
 
 namespace crpc::detail {
 
+class ResumptionSource;
 class ThreadContext;
 
 /// Holds the plaintext of any datagram.
@@ -117,6 +119,8 @@ class CoreContext {
   ThreadContext* thread = nullptr;
   /// Server: counts the connections of each key.
   StatisticsTable<KeyStatistics>* key_statistics = &statistics.keys;
+  /// Maintained by ResumptionSource.
+  std::multimap<Address, ResumptionSource*> resumption_sources;
   /// Maintained by ProbeBackoff.
   int silent_peer_count = 0;
   ResponseMemory response_memory{

@@ -154,4 +154,11 @@ ConnectionKeys NoiseHandshake::derive_connection_keys(Role role) const {
   return keys;
 }
 
+ResumptionSecret NoiseHandshake::derive_resumption_root() const {
+  TransportKeys keys{};
+  ResumptionSecret root;
+  derive_noise_keys(state_.chaining_key, {}, {&keys.initiator_key, &keys.responder_key, &root.bytes});
+  return root;
+}
+
 }  // namespace crpc::detail

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "crypto/connection_keys.h"
+#include "crypto/secret_tree.h"
 #include "crypto/x25519.h"
 
 namespace crpc::detail {
@@ -34,11 +35,13 @@ class NoiseHandshake {
   /// Returns the payload. If `message` is not authentic, it returns nothing and changes no state.
   std::optional<std::vector<std::byte>> read_message(ByteView message);
 
-  /// These three require that both messages have been processed.
+  /// These four require that both messages have been processed.
   TransportKeys split_keys() const;
   const Sha256Digest& get_handshake_hash() const { return state_.hash; }
   /// Returns the first 16 bytes of each transport key. The client is the initiator.
   ConnectionKeys derive_connection_keys(Role role) const;
+  /// Returns a third output of the HKDF of Split(), which is independent of the transport keys.
+  ResumptionSecret derive_resumption_root() const;
 
  private:
   struct SymmetricState {

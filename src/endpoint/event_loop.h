@@ -50,8 +50,14 @@ class EventLoop {
     session->key_scope = key_scope;
     client_.open_session(session, server, options);
     const NameState* const name = NameState::find_state(server);
-    if (name != nullptr && name->resolver_factory && !session->peer->resolver)
+    if (name != nullptr && name->resolver_factory && !session->peer->resolver) {
+      has_had_resolver_ = true;
       session->peer->resolver = name->resolver_factory(*this, *session);
+    }
+    // A resolver's connection follows a takeover, and the others include those to the backups.
+    if (has_had_resolver_)
+      session->peer->resumption_role =
+          session->peer->resolver ? ResumptionRole::kResumes : ResumptionRole::kKeepsSecrets;
     sessions_.push_back(*session);
     return EndpointSession::make_handle(session);
   }
@@ -164,6 +170,7 @@ class EventLoop {
   IdleWaiter idle_waiter_;
   std::uint64_t task_call_count_ = 0;
   MemoryTrimmer memory_trimmer_;
+  bool has_had_resolver_ = false;
   bool is_polling_ = false;
   /// The application may watch only the main socket.
   std::atomic<bool> is_socket_exposed_{false};

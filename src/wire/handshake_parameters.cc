@@ -17,7 +17,7 @@ static_assert(sizeof(Notice) + sizeof(ParameterHeader) + kMaxServiceNameBytes + 
                   kBaseWelcomeBytes,
               "no amplification");
 static_assert(sizeof(Notice) <= sizeof(Hello), "no amplification for a HELLO of another version");
-static_assert(sizeof(Hello) + 4 * sizeof(ParameterHeader) + sizeof(KeyExchangeMessage) +
+static_assert(sizeof(Hello) + 5 * sizeof(ParameterHeader) + sizeof(KeyExchangeMessage) +
                   kMaxServiceNameBytes + kMaxOfferedKeys * sizeof(std::uint32_t) + sizeof(std::uint64_t) <=
               ControlMessage::static_capacity);
 
@@ -33,9 +33,14 @@ void append_parameter(ControlMessage& message, ParameterType type, ByteView valu
 bool decode_parameter(ParameterType type, ByteView value, HandshakeParameters& parameters) {
   switch (type) {
     case ParameterType::kKeyExchange:
-      if (value.size() != sizeof(KeyExchangeMessage)) return false;
+    case ParameterType::kResumption:
+      if (value.size() != sizeof(KeyExchangeMessage) || parameters.key_exchange) return false;
       parameters.key_exchange = *read_layout<KeyExchangeMessage>(value);
+      parameters.is_resumption = type == ParameterType::kResumption;
       return true;
+    case ParameterType::kKeepsSecrets:
+      parameters.keeps_secrets = true;
+      return value.empty();
     case ParameterType::kKeyIds:
       for (; value.size() >= 4 && parameters.key_ids.size() < kMaxOfferedKeys; value = value.subspan(4))
         parameters.key_ids.push_back(*read_layout<WireInteger<4>>(value));
@@ -59,14 +64,21 @@ bool decode_parameter(ParameterType type, ByteView value, HandshakeParameters& p
 
 }  // namespace
 
-std::size_t compute_welcome_bytes(std::size_t name_bytes) { return kBaseWelcomeBytes + name_bytes; }
+std::size_t compute_welcome_bytes(std::size_t name_bytes, bool keeps_secrets) {
+  return kBaseWelcomeBytes + name_bytes + (keeps_secrets ? sizeof(ParameterHeader) : 0);
+}
 
 ControlMessage encode_handshake_message(ByteView body, const HandshakeParameters& parameters) {
   ControlMessage message(body.begin(), body.end());
   append_parameter(message, ParameterType::kKeyIds,
                    std::as_bytes(std::span(parameters.key_ids.data(), parameters.key_ids.size())));
   if (parameters.key_exchange)
-    append_parameter(message, ParameterType::kKeyExchange, *parameters.key_exchange);
+    append_parameter(message,
+                     parameters.is_resumption ? ParameterType::kResumption : ParameterType::kKeyExchange,
+                     *parameters.key_exchange);
+  if (parameters.keeps_secrets)
+    std::ranges::copy(get_layout_bytes(ParameterHeader{ParameterType::kKeepsSecrets, 0}),
+                      std::back_inserter(message));
   append_parameter(message, ParameterType::kServiceName, as_bytes(parameters.service_name));
   if (parameters.retry_token)
     append_parameter(message, ParameterType::kRetryToken,
@@ -77,7 +89,8 @@ ControlMessage encode_handshake_message(ByteView body, const HandshakeParameters
   if (static_cast<DatagramType>(body.front()) == DatagramType::kHello) {
     const std::size_t name_bytes =
         parameters.retry_token ? kMaxServiceNameBytes : parameters.service_name.size();
-    message.resize(std::max(message.size(), compute_welcome_bytes(name_bytes) - kControlTagBytes));
+    message.resize(std::max(message.size(),
+                            compute_welcome_bytes(name_bytes, parameters.keeps_secrets) - kControlTagBytes));
   }
   return message;
 }
@@ -92,7 +105,7 @@ std::optional<HandshakeParameters> decode_handshake_parameters(ByteView bytes) {
     if (seen_types[type_index] ||
         !decode_parameter(header->type, bytes.subspan(sizeof(*header), header->value_bytes), parameters))
       return std::nullopt;
-    seen_types[type_index] = header->type <= ParameterType::kRetryDelay;
+    seen_types[type_index] = header->type <= ParameterType::kResumption;
     bytes = bytes.subspan(sizeof(*header) + header->value_bytes);
   }
   return parameters;

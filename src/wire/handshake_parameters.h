@@ -17,10 +17,19 @@ enum class ParameterType : std::uint8_t {
   kServiceName = 3,
   kRetryToken = 4,
   kRetryDelay = 5,
+  kKeepsSecrets = 6,
+  kResumption = 7,
 };
 
 /// A Noise message without payload: an ephemeral public key and a tag.
 using KeyExchangeMessage = std::array<std::byte, 48>;
+
+/// The start of the message of a HELLO that resumes.
+struct ResumptionRequest {
+  /// Of the open connection that has the secret, as its server issued it.
+  WireInteger<8> connection_id;
+  WireInteger<4> secret_index;
+};
 
 struct HandshakeParameters {
   /// Of a HELLO: the keys that the client offers, in its order of preference.
@@ -33,6 +42,11 @@ struct HandshakeParameters {
   std::optional<std::uint64_t> retry_token{};
   /// Of a NOTICE with kBusy: when the server expects to have time for the key exchange.
   std::optional<std::uint32_t> retry_delay_us{};
+  /// `key_exchange` is a message of a Resumption, and travels as kResumption.
+  bool is_resumption = false;
+  /// Of a HELLO: the client asks to keep resumption secrets for this connection. Of a WELCOME: the server
+  /// does.
+  bool keeps_secrets = false;
 
   bool operator==(const HandshakeParameters&) const = default;
 };
@@ -41,7 +55,7 @@ struct HandshakeParameters {
 using ControlMessage = boost::container::static_vector<std::byte, 224>;
 
 /// Returns the size of a WELCOME with a service name of `name_bytes`. No NOTICE is larger than any WELCOME.
-std::size_t compute_welcome_bytes(std::size_t name_bytes);
+std::size_t compute_welcome_bytes(std::size_t name_bytes, bool keeps_secrets = false);
 
 /// Returns `body`, which is a Hello, Welcome or Notice, followed by `parameters`. No answer is larger than
 /// its HELLO, so that is padded for a WELCOME with the expected name or, with a retry token, for any name.

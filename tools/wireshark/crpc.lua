@@ -28,7 +28,8 @@ local VALUE_NAMES = {
   purpose = enumerate_names("connect probe_route query_incarnation inspect"),
   notice_reason = enumerate_names([[1 incarnation draining connection_limit version key_not_accepted route_alive
     wrong_service use_other_key retry busy]]),
-  parameter_type = enumerate_names("1 key_exchange key_ids service_name retry_token retry_delay"),
+  parameter_type = enumerate_names([[1 key_exchange key_ids service_name retry_token retry_delay keeps_secrets
+    resumption]]),
   refusal_reason = enumerate_names([[1 unknown_method deadline_expired cancelled request_too_large
     memory_limit deferred_call_limit draining key_retired overloaded handler_backlog transfer_backlog
     allocation_failed response_memory_limit]]),
@@ -48,7 +49,8 @@ local fields = {
   dialled_ip = ProtoField.ipv6("crpc.dialled_ip", "dialled_ip"),
   service_name = ProtoField.string("crpc.service_name", "service_name"),
 }
-for _, name in ipairs({"payload", "ciphertext", "tag", "padding", "client_nonce", "key_exchange", "proof"}) do
+for _, name in ipairs({"payload", "ciphertext", "tag", "padding", "client_nonce", "key_exchange", "resumption",
+                       "proof"}) do
   fields[name] = ProtoField.bytes("crpc." .. name, name)
 end
 

@@ -60,7 +60,7 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
       queues_(queues),
       peer_(peer),
       handshake_(context, route_.get_route(), id, std::exchange(peer.eviction_count, 0), peer.key_id,
-                 peer.key_scope) {
+                 peer.key_scope, peer.resumption_role) {
   if (peer_.connection != nullptr) {
     peer_.parallel_connections.push_back(this);
   } else {
@@ -92,6 +92,7 @@ void ClientConnection::set_state(State state) {
   CRPC_ASSERT(state >= state_);
   state_ = state;
   if (state <= State::kEstablished) return;
+  if (state > State::kRetiring) resumption_source_.reset();
   if (peer_.connection == this) peer_.connection = nullptr;
   std::erase(peer_.parallel_connections, this);
 }
@@ -147,7 +148,8 @@ void ClientConnection::handle_wrong_service(bool fails_calls, TimePoint now) {
 
 void ClientConnection::handle_welcome(const ReceivedWelcome& received) {
   const TimePoint arrival_time = received.arrival_time;
-  const std::optional<Channel> channel = handshake_.open_channel(received);
+  std::optional<ResumptionSecret> resumption_root;
+  const std::optional<Channel> channel = handshake_.open_channel(received, resumption_root);
   if (!channel) {
     ++context_.statistics.datagrams_malformed;
     return;
@@ -156,6 +158,10 @@ void ClientConnection::handle_welcome(const ReceivedWelcome& received) {
   link_.emplace(context_, queues_, peer_, liveness_, *channel, received.welcome,
                 handshake_.estimate_rtt(arrival_time));
   link_->recovery.record_handshake_rtt(arrival_time - handshake_.get_exchange_start_time(), arrival_time);
+  if (resumption_root)
+    resumption_source_ =
+        std::make_unique<ResumptionSource>(context_.resumption_sources, get_route().address, received.welcome,
+                                           *resumption_root, link_->recovery);
   route_.attach_link(*link_, received.source);
   change_server(peer_, link_->incarnation, arrival_time);
   apply_server_limits(peer_);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/client/connection_route.h"
+#include "core/connection/resumption_source.h"
 
 namespace crpc::detail {
 
@@ -216,6 +217,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   Liveness liveness_{context_};
   ConnectionRoute route_{context_, peer_};
   Handshake handshake_;
+  /// Null unless other connections can resume from this one.
+  std::unique_ptr<ResumptionSource> resumption_source_;
 };
 
 }  // namespace crpc::detail

@@ -278,7 +278,8 @@ void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, Ti
   Peer& peer = connection->get_peer();
   const std::uint64_t former_incarnation = peer.server_incarnation;
   if (verify_server(*connection, welcome->incarnation, parameters.service_name, now))
-    connection->handle_welcome({*welcome, *parameters.key_exchange, source, arrival_time});
+    connection->handle_welcome(
+        {*welcome, *parameters.key_exchange, source, arrival_time, parameters.keeps_secrets});
   if (peer.server_incarnation != former_incarnation) {
     for (const auto& session : peer.sessions) {
       if (session && session->balancer) session->balancer->assign_servers(now);

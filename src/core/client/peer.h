@@ -10,6 +10,7 @@
 #include "core/client/connection_count_controller.h"
 #include "core/client/response_estimates.h"
 #include "core/connection/abandoned_connection.h"
+#include "core/connection/resumption.h"
 #include "core/connection/server_health.h"
 #include "core/path/failure_detector.h"
 #include "core/path/name_state.h"
@@ -290,6 +291,8 @@ struct Peer {
   /// It saves the round trip in which the server names its choice.
   KeyId key_id = kInsecureKeyId;
   KeyScope key_scope = KeyScope::kAllKeys;
+  /// Of its next connection.
+  ResumptionRole resumption_role = ResumptionRole::kNone;
   /// Of the server of the latest connection. It is set before any call is queued.
   std::shared_ptr<PeerStatistics> statistics;
 };

@@ -4,6 +4,7 @@
 
 #include "core/client/peer.h"
 #include "core/connection/probe_backoff.h"
+#include "core/connection/resumption_source.h"
 
 namespace crpc::detail {
 namespace {
@@ -36,9 +37,7 @@ void send_hello_datagram(CoreContext& context, const HandshakeId& id, KeyId key_
                     .dialled_port = route.address.port,
                     .client_id = context.client_id >> 40 | kKeyRangeFlag};
   std::ranges::copy(context.key_ring.get_offered_key_ids(scope), std::back_inserter(parameters.key_ids));
-  ++(purpose == HelloPurpose::kConnect || purpose == HelloPurpose::kInspect
-         ? context.statistics.hellos_sent
-         : context.statistics.route_probes_sent);
+  ++(parameters.key_exchange ? context.statistics.hellos_sent : context.statistics.route_probes_sent);
   context.send_handshake_message(route.get_local_address(), route.address, hello, parameters);
 }
 
@@ -53,13 +52,15 @@ void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes,
 }
 
 Handshake::Handshake(CoreContext& context, const Route& route, std::uint64_t connection_id,
-                     std::uint32_t eviction_count, KeyId key_id, KeyScope key_scope)
+                     std::uint32_t eviction_count, KeyId key_id, KeyScope key_scope,
+                     ResumptionRole resumption_role)
     : context_(context),
       route_(route),
       id_{connection_id, draw_random<Nonce>(context.entropy)},
       min_backoff_exponent_(std::min(eviction_count, kMaxEvictionExponent)),
       key_id_(key_id),
-      key_scope_(key_scope) {
+      key_scope_(key_scope),
+      resumption_role_(resumption_role) {
   if (eviction_count == 0) return;
   // Without a random delay and longer intervals, HELLOs would keep evicting each other's connections.
   const Duration max_delay = kFirstHelloInterval * (1 << min_backoff_exponent_);
@@ -70,19 +71,38 @@ void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, 
                            TimePoint now) {
   purpose_ = purpose;
   may_ask_version_ = true;
-  if (!key_exchange_) {
-    exchange_start_time_ = now;
-    key_exchange_ = std::make_unique<KeyExchange>(context_.key_ring, get_key_id(), id_);
-    key_exchange_message_ = key_exchange_->write_message(context_.entropy).value();
-  }
-  send_hello_datagram(
-      context_, id_, get_key_id(), key_scope_, route_, purpose,
-      {.key_exchange = key_exchange_message_, .service_name = service_name, .retry_token = retry_token_});
+  if (!key_exchange_ && !resumption_) start_key_exchange(now);
+  // Every server answers kAskIncarnation, also one that lacks the secret or is of an earlier release.
+  send_hello_datagram(context_, id_, get_key_id(), key_scope_, route_,
+                      resumption_ ? HelloPurpose::kAskIncarnation : purpose,
+                      {.key_exchange = key_exchange_message_,
+                       .service_name = service_name,
+                       .retry_token = retry_token_,
+                       .is_resumption = resumption_ != nullptr,
+                       .keeps_secrets = resumption_role_ == ResumptionRole::kKeepsSecrets});
   for (std::uint8_t* lifetime :
        {&refusal_lifetime_, &key_rejection_lifetime_, &other_server_lifetime_, &busy_lifetime_}) {
     if (*lifetime > 0) --*lifetime;
   }
   schedule_next_hello(min_backoff, now);
+}
+
+void Handshake::start_key_exchange(TimePoint now) {
+  exchange_start_time_ = now;
+  ResumptionSource* const source =
+      resumption_role_ == ResumptionRole::kResumes && purpose_ == HelloPurpose::kConnect
+          ? ResumptionSource::find_source(context_.resumption_sources, route_.address, now)
+          : nullptr;
+  if (source == nullptr) {
+    key_exchange_ = std::make_unique<KeyExchange>(context_.key_ring, get_key_id(), id_);
+    key_exchange_message_ = key_exchange_->write_message(context_.entropy).value();
+    return;
+  }
+  const std::uint32_t index = source->secrets.get_first_index();
+  resumption_ = std::make_unique<Resumption>(*source->secrets.derive_secret(index), context_.key_ring,
+                                             get_key_id(), id_);
+  source->secrets.erase_secret(index);
+  key_exchange_message_ = resumption_->write_request(source->connection_id, index);
 }
 
 void Handshake::schedule_next_hello(Duration min_backoff, TimePoint now) {
@@ -113,6 +133,7 @@ void Handshake::restart_key_exchange(KeyId key_id) {
   key_id_ = key_id;
   key_rejection_lifetime_ = 0;
   key_exchange_.reset();
+  resumption_.reset();
   id_.client_nonce = draw_random<Nonce>(context_.entropy);
   schedule_retry();
 }
@@ -154,6 +175,12 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice, Duration
       is_server_insecure_ = (notice.value & 1) != 0;
       if (notice.incarnation != 0 && std::exchange(may_ask_version_, false)) ask_version();
       return std::nullopt;
+    case NoticeReason::kIncarnation:
+      if (resumption_) {
+        resumption_role_ = ResumptionRole::kNone;
+        restart_key_exchange(key_id_);
+      }
+      return std::nullopt;
     case NoticeReason::kUseOtherKey:
       if (notice.header.key_id != get_key_id()) restart_key_exchange(notice.header.key_id);
       return std::nullopt;
@@ -182,19 +209,24 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice, Duration
   }
 }
 
-std::optional<Channel> Handshake::open_channel(const ReceivedWelcome& received) {
+std::optional<Channel> Handshake::open_channel(const ReceivedWelcome& received,
+                                               std::optional<ResumptionSecret>& resumption_root) {
   const Welcome& welcome = received.welcome;
-  if (!key_exchange_ || welcome.header.key_id != get_key_id() ||
-      welcome.max_datagram_bytes < kMinDatagramLimit ||
+  if (welcome.header.key_id != get_key_id() || welcome.max_datagram_bytes < kMinDatagramLimit ||
       welcome.max_datagram_bytes > get_max_datagram_bytes(context_.options.tuning.mtu, route_.address) ||
       welcome.max_message_bytes > context_.options.limits.max_message_bytes || welcome.max_slots == 0 ||
       welcome.max_credits < welcome.max_slots || welcome.idle_timeout_ms == 0 ||
-      !key_exchange_->read_message(received.key_exchange)) {
+      !(resumption_ ? resumption_->verify_answer(received.key_exchange)
+                    : key_exchange_ && key_exchange_->read_message(received.key_exchange))) {
     return std::nullopt;
   }
   Channel channel;
   channel.key_id = welcome.header.key_id;
-  channel.keys = std::exchange(key_exchange_, nullptr)->derive_keys(Role::kClient);
+  if (received.keeps_secrets && resumption_role_ == ResumptionRole::kKeepsSecrets)
+    resumption_root = key_exchange_->derive_resumption_root();
+  channel.keys = resumption_
+                     ? std::exchange(resumption_, nullptr)->derive_keys(received.key_exchange, Role::kClient)
+                     : std::exchange(key_exchange_, nullptr)->derive_keys(Role::kClient);
   channel.peer_connection_id = welcome.connection_id;
   channel.address = route_.address;
   channel.local_address = route_.get_local_address();

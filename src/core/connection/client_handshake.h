@@ -5,6 +5,7 @@
 
 #include "core/client/call.h"
 #include "core/connection/key_exchange.h"
+#include "core/connection/resumption.h"
 #include "core/core_context.h"
 #include "core/path/route_selector.h"
 
@@ -31,6 +32,8 @@ struct ReceivedWelcome {
   KeyExchangeMessage key_exchange;
   Address source;
   TimePoint arrival_time;
+  /// As in HandshakeParameters.
+  bool keeps_secrets = false;
 };
 
 /// One attempt to connect: its key exchange, HELLO retransmission and choice of key.
@@ -39,10 +42,10 @@ class Handshake {
   /// A refusal explains timeouts until this many HELLOs have not drawn another, because its server may stop.
   static constexpr std::uint8_t kRefusalLifetime = 8;
 
-  /// `eviction_count`, `key_id` and `key_scope` are those of the Peer. `route` outlives the handshake, and
-  /// may change.
+  /// `eviction_count`, `key_id`, `key_scope` and `resumption_role` are those of the Peer. `route` outlives
+  /// the handshake, and may change.
   Handshake(CoreContext& context, const Route& route, std::uint64_t connection_id,
-            std::uint32_t eviction_count, KeyId key_id, KeyScope key_scope);
+            std::uint32_t eviction_count, KeyId key_id, KeyScope key_scope, ResumptionRole resumption_role);
 
   TimePoint get_hello_time() const { return hello_time_; }
   /// Returns the sum of the intervals after all HELLOs so far.
@@ -68,8 +71,10 @@ class Handshake {
   bool verify_answer(const Answer& answer, const Address& source);
   /// Handles an answer other than WELCOME. Returns an error if the server refuses the connection.
   std::optional<CallError> handle_notice(const Notice& notice, Duration retry_delay, TimePoint now);
-  /// Completes the key exchange. Returns the channel, or nothing if the WELCOME is invalid.
-  std::optional<Channel> open_channel(const ReceivedWelcome& received);
+  /// Completes the key exchange. Returns the channel, or nothing if the WELCOME is invalid. Sets
+  /// `resumption_root` if both sides keep resumption secrets.
+  std::optional<Channel> open_channel(const ReceivedWelcome& received,
+                                      std::optional<ResumptionSecret>& resumption_root);
 
   /// Records that the server is another service or is draining. `error` explains later timeouts.
   void record_refusal(const CallError& error) {
@@ -96,6 +101,8 @@ class Handshake {
   CallError explain_timeout(std::uint64_t timeout_us) const;
 
  private:
+  /// Sets `resumption_` if it may, and otherwise `key_exchange_`.
+  void start_key_exchange(TimePoint now);
   /// The server has asked for another HELLO.
   void schedule_retry();
   /// Sends a HELLO under each other offered key. A server of protocol 2 does not read the list of keys, and
@@ -116,9 +123,12 @@ class Handshake {
   const KeyScope key_scope_;
   /// It exists from the first HELLO to the WELCOME, so the ephemeral key does not outlive the handshake.
   std::unique_ptr<KeyExchange> key_exchange_;
+  /// It takes the place of `key_exchange_`.
+  std::unique_ptr<Resumption> resumption_;
   KeyExchangeMessage key_exchange_message_{};
   std::optional<std::uint64_t> retry_token_;
   HelloPurpose purpose_ = HelloPurpose::kConnect;
+  ResumptionRole resumption_role_;
   std::uint8_t retry_count_ = 0;
   /// These four count down from kRefusalLifetime.
   std::uint8_t refusal_lifetime_ = 0;

@@ -63,7 +63,8 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
   const std::optional<HandshakeParameters> parameters = read_handshake_parameters<Hello>(datagram);
   if (!parameters || datagram.size() < compute_welcome_bytes(parameters->service_name.size()) ||
       hello.purpose > HelloPurpose::kInspect || hello.max_datagram_bytes < kMinDatagramLimit ||
-      is_connection_request(hello) != parameters->key_exchange.has_value()) {
+      (parameters->is_resumption ? hello.purpose != HelloPurpose::kAskIncarnation
+                                 : is_connection_request(hello) != parameters->key_exchange.has_value())) {
     if (is_authentic) ++statistics.datagrams_malformed;
     return;
   }
@@ -81,7 +82,7 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
   hello.header.key_id = *common_key;
   const bool states_service_name =
       is_authentic || parameters->service_name == context_.options.service_name.get_text();
-  if (hello.purpose == HelloPurpose::kAskIncarnation) {
+  if (hello.purpose == HelloPurpose::kAskIncarnation && !parameters->is_resumption) {
     send_notice(received, NoticeReason::kIncarnation, connections_.get_incarnation(), false);
   } else if (hello.purpose == HelloPurpose::kProbeRoute) {
     const bool is_full = group_ != nullptr ? group_->is_full() : connections_.is_full();
@@ -94,6 +95,9 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
              datagram.size() < compute_welcome_bytes(context_.options.service_name.get_text().size())) {
     send_notice(received, NoticeReason::kRetry, make_retry_token(received.source, now));
   } else {
+    received.keeps_secrets =
+        parameters->keeps_secrets &&
+        datagram.size() >= compute_welcome_bytes(context_.options.service_name.get_text().size(), true);
     handle_connection_request(received, *parameters, now);
   }
 }
@@ -106,6 +110,7 @@ void HandshakeResponder::handle_connection_request(ReceivedHello received,
     return send_notice(received, NoticeReason::kWrongService);
   }
   received.key_exchange = *parameters.key_exchange;
+  received.is_resumption = parameters.is_resumption;
   received.is_fresh =
       parameters.retry_token && make_retry_token(received.source, now) - *parameters.retry_token <=
                                     static_cast<std::uint64_t>(kRetryTokenLifetime.count());
@@ -171,6 +176,7 @@ void HandshakeResponder::admit_hello(const ReceivedHello& received, TimePoint no
     if (!received.is_fresh)
       return send_notice(received, NoticeReason::kRetry, make_retry_token(received.source, now));
   }
+  if (received.is_resumption) return resume_connection(received, now);
   const auto retry = retry_times_.find(id);
   const bool is_due = retry != retry_times_.end() && retry->second <= now;
   if (is_due) retry_times_.erase(retry);
@@ -234,11 +240,8 @@ void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
     queue_.pop_front();
     const AttemptId id = get_attempt_id(received.hello);
     attempts_.erase(id);
-    if (const std::optional<Attempt> attempt = accept_connection(received, now)) {
-      attempt_order_.emplace_back(id, now + ConnectionTable::kUnconfirmedTimeout);
-      attempts_.emplace(id, *attempt);
-      expire_attempts(now);
-    }
+    if (const std::optional<Attempt> attempt = accept_connection(received, now))
+      record_attempt(id, *attempt, now);
     context_.writer.flush_batches();
     exchange_end_time_ = context_.clock->get_time();
     const Duration duration =
@@ -247,6 +250,12 @@ void HandshakeResponder::answer_queued_hellos(TimePoint receive_horizon) {
     exchange_duration_ = std::min(duration, std::exchange(previous_duration_, duration));
     budget -= duration;
   } while (!queue_.empty() && budget >= exchange_duration_);
+}
+
+void HandshakeResponder::record_attempt(const AttemptId& id, const Attempt& attempt, TimePoint now) {
+  attempt_order_.emplace_back(id, now + ConnectionTable::kUnconfirmedTimeout);
+  attempts_[id] = attempt;
+  expire_attempts(now);
 }
 
 void HandshakeResponder::expire_attempts(TimePoint receive_horizon) {
@@ -273,7 +282,29 @@ std::optional<HandshakeResponder::Attempt> HandshakeResponder::accept_connection
     ++context_.statistics.datagrams_unauthenticated;
     return std::nullopt;
   }
+  ServerConnection& connection = add_connection(received, exchange.derive_keys(Role::kServer), now);
+  if (received.keeps_secrets) connections_.keep_secrets(connection, exchange.derive_resumption_root());
+  send_welcome(received, connection, *answer);
+  return Attempt{connection.id, *answer};
+}
 
+void HandshakeResponder::resume_connection(const ReceivedHello& received, TimePoint now) {
+  if (connections_.count_free_entries() == 0 && !check_freshness(received, now)) return;
+  std::optional<Resumption> resumption =
+      connections_.get_resumptions().accept_request(received.key_exchange, received.hello, context_.key_ring);
+  // A server that does not know the parameter gives the same answer.
+  if (!resumption)
+    return send_notice(received, NoticeReason::kIncarnation, connections_.get_incarnation(), false);
+  const KeyExchangeMessage answer = resumption->write_answer(context_.entropy);
+  const ServerConnection& connection =
+      add_connection(received, resumption->derive_keys(answer, Role::kServer), now);
+  send_welcome(received, connection, answer);
+  record_attempt(get_attempt_id(received.hello), {connection.id, answer}, now);
+}
+
+ServerConnection& HandshakeResponder::add_connection(const ReceivedHello& received,
+                                                     const ConnectionKeys& keys, TimePoint now) {
+  const Hello& hello = received.hello;
   Channel channel;
   channel.address = received.source;
   channel.local_address = received.destination;
@@ -288,10 +319,9 @@ std::optional<HandshakeResponder::Attempt> HandshakeResponder::accept_connection
       context_.protector.get_tag_bytes());
   ServerConnection& connection = connections_.add_connection(channel, now);
   connection.client_id = hello.client_id;
-  connection.channel.keys = exchange.derive_keys(Role::kServer);
+  connection.channel.keys = keys;
   log_connection_keys(connection.id, connection.channel.keys, context_.options);
-  send_welcome(received, connection, *answer);
-  return Attempt{connection.id, *answer};
+  return connection;
 }
 
 bool HandshakeResponder::owns_dialled_address(const ReceivedHello& received) const {
@@ -320,9 +350,11 @@ void HandshakeResponder::send_welcome(const ReceivedHello& received, const Serve
                                                                       std::chrono::milliseconds(1)),
                         .owns_address = owns_dialled_address(received)};
   ++context_.statistics.hello_answers_sent;
-  context_.send_handshake_message(
-      received.destination, received.source, welcome,
-      {.key_exchange = key_exchange, .service_name = context_.options.service_name.get_text()});
+  context_.send_handshake_message(received.destination, received.source, welcome,
+                                  {.key_exchange = key_exchange,
+                                   .service_name = context_.options.service_name.get_text(),
+                                   .is_resumption = received.is_resumption,
+                                   .keeps_secrets = received.keeps_secrets && connection.keeps_secrets});
 }
 
 void HandshakeResponder::send_key_rejection(const ReceivedHello& received) {

@@ -13,6 +13,7 @@ namespace crpc::detail {
 /// bound its cost (journal/handshake.md). A repeated HELLO gets the first WELCOME again. Beyond a few
 /// unconfirmed connections, a HELLO needs a recent retry token. And key exchanges wait in a short queue,
 /// which takes a limited part of a busy thread's time; it tells the other clients when to return.
+/// A HELLO that resumes is cheap and works only once, so it needs neither the queue nor, usually, a token.
 class HandshakeResponder {
  public:
   /// The number of key exchanges that replayed HELLOs can cause per ConnectionTable::kUnconfirmedTimeout.
@@ -65,6 +66,9 @@ class HandshakeResponder {
   void answer_queued_hellos(TimePoint receive_horizon);
   /// Returns nothing if the HELLO gets no connection.
   std::optional<Attempt> accept_connection(const ReceivedHello& received, TimePoint now);
+  void resume_connection(const ReceivedHello& received, TimePoint now);
+  ServerConnection& add_connection(const ReceivedHello& received, const ConnectionKeys& keys, TimePoint now);
+  void record_attempt(const AttemptId& id, const Attempt& attempt, TimePoint now);
   void expire_attempts(TimePoint receive_horizon);
   void expire_retry_times(TimePoint now);
   /// A token is no secret. The HELLO's tag covers it, so only the holder of a key can use it. It is valid

@@ -17,6 +17,7 @@ class KeyExchange {
   std::optional<KeyExchangeMessage> write_message(const EntropySource& entropy);
   bool read_message(const KeyExchangeMessage& message) { return noise_.read_message(message).has_value(); }
   ConnectionKeys derive_keys(Role role) const { return noise_.derive_connection_keys(role); }
+  ResumptionSecret derive_resumption_root() const { return noise_.derive_resumption_root(); }
 
  private:
   NoiseHandshake noise_;

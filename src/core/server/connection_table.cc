@@ -84,6 +84,7 @@ void ConnectionTable::remove_connection(ServerConnection& connection) {
   connection.window.free_memory(memory_);
   memory_.report_small_bytes(connection.client_id, connection.reported_small_bytes, 0);
   context_.protector.erase_keys(connection.channel.keys);
+  if (connection.keeps_secrets) resumptions_->remove_connection(connection.id);
   --context_.statistics.server_connections;
   connections_.destroy_object(connection);
   publish_connection_count();

@@ -32,6 +32,12 @@ class ConnectionTable {
   std::size_t get_max_unconfirmed_count() const { return max_unconfirmed_connections_; }
   /// Adds an unconfirmed connection. The table is not full.
   ServerConnection& add_connection(const Channel& channel, TimePoint now);
+  /// Lets other connections resume from `connection` until it ends.
+  void keep_secrets(ServerConnection& connection, const ResumptionSecret& root) {
+    resumptions_->add_connection(connection.id, root);
+    connection.keeps_secrets = true;
+  }
+  ResumptionTable& get_resumptions() { return *resumptions_; }
   /// Tells the sender of `batch` that the connection of `datagram` does not exist.
   void send_reset(const DataHeader& header, ByteView datagram, const ReceivedBatch& batch);
 
@@ -84,6 +90,8 @@ class ConnectionTable {
   ServerMemory& memory_;
   /// Null for a single thread.
   std::shared_ptr<ServerGroup> group_;
+  const std::shared_ptr<ResumptionTable> resumptions_ =
+      group_ ? group_->get_resumptions() : std::make_shared<ResumptionTable>();
   std::uint64_t incarnation_;
   std::size_t socket_index_;
   std::size_t max_connections_ = divide_limit(context_.options.limits.max_connections);

@@ -85,7 +85,9 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// See HeldCalls::retire_connection.
   bool is_retired = false;
   /// The server still has a key that the client has proven. Otherwise it refuses new calls.
-  bool has_valid_key = true;
+  bool has_valid_key : 1 = true;
+  /// It has an entry in the ResumptionTable.
+  bool keeps_secrets : 1 = false;
   /// That packet pushed or pulled a byte range.
   bool is_highest_packet_bulk = false;
   /// The repeated requests that found their calls running, until no call runs. Each lets one datagram of

@@ -11,6 +11,7 @@
 #include "core/congestion/link_meter.h"
 #include "core/server/deferring_methods.h"
 #include "core/server/memory_account.h"
+#include "core/server/resumption_table.h"
 #include "core/server/socket_balancer.h"
 #include "core/server/socket_inbox.h"
 #include "crpc/options.h"
@@ -57,6 +58,7 @@ class ServerGroup {
   SharedAdmissionState& get_admission_state() { return admission_state_; }
   LinkMeter& get_link_meter() { return link_meter_; }
   DeferringMethods& get_deferring_methods() { return deferring_methods_; }
+  const std::shared_ptr<ResumptionTable>& get_resumptions() const { return resumptions_; }
   /// Returns the account of the socket's home thread, which the first call creates. Only for the construction
   /// of the sockets.
   std::shared_ptr<MemoryAccount> share_memory_account(std::size_t socket_index, const Limits& limits) {
@@ -85,6 +87,7 @@ class ServerGroup {
   std::vector<SocketInbox> inboxes_;
   std::vector<QuotaTotals> quota_totals_;
   DeferringMethods deferring_methods_;
+  const std::shared_ptr<ResumptionTable> resumptions_ = std::make_shared<ResumptionTable>();
   alignas(64) SharedAdmissionState admission_state_;
   LinkMeter link_meter_;
   alignas(64) std::mutex batch_delay_mutex_;

@@ -18,6 +18,9 @@ struct ReceivedHello {
   KeyExchangeMessage key_exchange{};
   /// It has a recent retry token, so it is no replay of older traffic.
   bool is_fresh = false;
+  /// As in HandshakeParameters.
+  bool is_resumption = false;
+  bool keeps_secrets = false;
 };
 
 /// What the other sockets of a server pass to one socket: the handshakes that are assigned to it, and the

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "simulation/replication/bank_cluster.h"
-#include "wire/datagram.h"
+#include "wire/handshake_parameters.h"
 
 namespace crpc::replication::test {
 namespace {
@@ -13,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kObservationInterval = 1ms;
+/// For the cost of a resumption. crypto_benchmark measures about 20.
+constexpr int kResumptionsPerKeyExchange = 10;
 
 class ZoneFailure {
  public:
@@ -67,8 +69,13 @@ class ZoneFailure {
       const auto* welcome = crpc::detail::read_layout<crpc::detail::Welcome>(datagram.bytes);
       // A repeated WELCOME needs no further exchange.
       if (welcome != nullptr && welcome->header.type == crpc::detail::DatagramType::kWelcome &&
-          nodes.contains(datagram.source) && connection_ids_.insert(welcome->connection_id).second)
-        nodes.at(datagram.source)->consume_cpu_time(options_.cpu_per_key_exchange, 0);
+          nodes.contains(datagram.source) && connection_ids_.insert(welcome->connection_id).second) {
+        const bool is_resumption =
+            crpc::detail::read_handshake_parameters<crpc::detail::Welcome>(datagram.bytes)->is_resumption;
+        nodes.at(datagram.source)
+            ->consume_cpu_time(
+                options_.cpu_per_key_exchange / (is_resumption ? kResumptionsPerKeyExchange : 1), 0);
+      }
       return crpc::testing::Verdict::kForward;
     });
   }

@@ -36,5 +36,22 @@ TEST(ZoneFailure, HundredsOfRareCallersNoticeADeadPrimaryPromptly) {
   EXPECT_LE(report.longest_gap / 1ms, 100);
 }
 
+// Their key exchanges alone would take the new primary 66 ms.
+TEST(ZoneFailure, HundredsOfClientsResumeTheirConnectionsToTheNewPrimary) {
+  const ZoneReport report = simulate_zone_failure({.shard_count = 1,
+                                                   .client_count = 600,
+                                                   .calls_per_second_per_shard = 10'000,
+                                                   .loss = 0,
+                                                   .latency = 50us,
+                                                   .cpu_per_datagram = 3us,
+                                                   .cpu_per_key_exchange = 110us,
+                                                   .warm_up = 1s,
+                                                   .store_outage = 0s,
+                                                   .zone_outage = 400ms});
+  EXPECT_THAT(report.violations, ::testing::IsEmpty());
+  ASSERT_EQ(report.takeovers.size(), 1U);
+  EXPECT_LE(report.takeovers.front().last_client_success / 1ms, 100);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test

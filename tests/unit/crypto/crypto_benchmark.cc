@@ -3,6 +3,7 @@
 #include <random>
 #include <vector>
 
+#include "core/server/resumption_table.h"
 #include "crypto/key_ring.h"
 #include "crypto/noise_handshake.h"
 #include "crypto/packet_protector.h"
@@ -71,6 +72,27 @@ void run_key_exchanges(benchmark::State& state) {
   }
 }
 BENCHMARK(run_key_exchanges);
+
+/// As run_key_exchanges, for both sides of a resumption.
+void run_resumptions(benchmark::State& state) {
+  const KeyRing key_ring(ClusterKey::generate());
+  const Hello hello{.header = {DatagramType::kHello, key_ring.get_key_ids().front()}};
+  const EntropySource entropy = fill_from_system_entropy;
+  SecretTree secrets({});
+  ResumptionTable table;
+  table.add_connection(1, {});
+  while (state.KeepRunning()) {
+    const std::uint32_t index = secrets.get_first_index();
+    Resumption client(*secrets.derive_secret(index), key_ring, hello.header.key_id, hello.handshake);
+    secrets.erase_secret(index);
+    Resumption server = table.accept_request(client.write_request(1, index), hello, key_ring).value();
+    const KeyExchangeMessage answer = server.write_answer(entropy);
+    benchmark::DoNotOptimize(client.verify_answer(answer));
+    benchmark::DoNotOptimize(client.derive_keys(answer, Role::kClient));
+    benchmark::DoNotOptimize(server.derive_keys(answer, Role::kServer));
+  }
+}
+BENCHMARK(run_resumptions);
 
 }  // namespace
 }  // namespace crpc::detail
