@@ -78,6 +78,9 @@ struct ReplicaStatus {
   /// Those of this process's Member.
   MemberId member_id = 0;
   DirectoryId directory_id = 0;
+  /// ReplicaOptions::election_timeout, or more after recent stalls. Zero from a replica of an earlier
+  /// release.
+  std::uint32_t election_timeout_ms = 0;
 };
 
 /// Calls X(name, Prometheus type, description) for each number in ReplicaStatistics.
@@ -91,6 +94,7 @@ struct ReplicaStatus {
   X(member_changes, counter, "Changes of members that the replica has made")                       \
   X(store_errors, counter, "Requests to the configuration store that failed")                      \
   X(takeovers, counter, "Times that the replica became the primary")                               \
+  X(election_timeout_ms, gauge, "The present election timeout, which recent stalls raise")         \
   X(commit_index, gauge, "The last entry that the replica knows to be committed")                  \
   X(applied_index, gauge, "The last entry that the replica has applied")                           \
   X(lag_entries, gauge, "On a primary: committed entries that the slowest replica lacks")          \

@@ -44,7 +44,7 @@ void Candidacy::send_seals() {
 }
 
 void Candidacy::handle_tick() {
-  const Duration timeout = process_.options.election_timeout;
+  const Duration timeout = process_.get_election_timeout();
   if (is_takeover_quorum(record_, list_responders(timeout / 2), list_short_logs()))
     quorum_time_ = process_.now;
   send_seals();
@@ -127,7 +127,7 @@ void Candidacy::start_fetch(const Member& source, const LogPosition& last_positi
     process_.failed_fetch_epoch = process_.get_epoch();
   } else if (is_resumed) {
     // The earlier request may still be in progress.
-    fetch_.send_time = std::max(fetch_.send_time, process_.now - process_.options.election_timeout / 2);
+    fetch_.send_time = std::max(fetch_.send_time, process_.now - process_.get_election_timeout() / 2);
     fetch_.progress_time = process_.now;
   } else {
     fetch_ = {source, last_position, common_index, {}, process_.now};
@@ -136,7 +136,7 @@ void Candidacy::start_fetch(const Member& source, const LogPosition& last_positi
 }
 
 void Candidacy::supervise_fetch() {
-  const Duration timeout = process_.options.election_timeout;
+  const Duration timeout = process_.get_election_timeout();
   // On a slow path, a repetition would only make the next entries wait behind a second copy of these.
   const Duration min_age = timeout / 2;
   if (process_.now - fetch_.send_time > min_age &&

@@ -76,6 +76,7 @@ struct ConsensusStatus {
   /// False while a snapshot is being read, or after that was aborted.
   bool has_state = true;
   std::uint64_t retained_log_bytes = 0;
+  Duration election_timeout{};
   /// Only on the primary.
   std::vector<PeerStatus> peers;
   std::optional<CopyStatus> copy;

@@ -15,8 +15,7 @@ constexpr int kCreationTimeouts = 4;
 
 VoteResponse Election::create_vote(const VoteRequest& request, bool is_backup, bool is_applying) {
   // Two backups notice the same silence up to two ticks apart.
-  const bool is_silent =
-      get_silence() >= process_.options.election_timeout - 2 * process_.get_tick_interval();
+  const bool is_silent = get_silence() >= process_.get_election_timeout() - 2 * process_.get_tick_interval();
   const bool agrees =
       process_.get_epoch() == 0 ? process_.leave_state == LeaveState::kStaying : is_backup && is_silent;
   if (agrees && process_.get_epoch() == 0) {
@@ -59,7 +58,7 @@ void Election::start_epoch() { votes_.clear(); }
 
 void Election::handle_tick() {
   const ShardRecord* record = records_.get_record();
-  const Duration timeout = process_.options.election_timeout;
+  const Duration timeout = process_.get_election_timeout();
   if (record == nullptr || (process_.get_epoch() > 0 && process_.hears_primary())) return;
   // A new revision revokes the vote, because no creation that has used it can land afterwards.
   if (process_.leave_state != LeaveState::kStaying && may_become_first_member() &&
@@ -98,7 +97,7 @@ bool Election::is_standby(bool is_applying) const {
 
 bool Election::is_recent(const Vote& vote) const {
   const std::uint64_t age_ns = static_cast<std::uint64_t>(process_.now.count()) - vote.response.send_time_ns;
-  return age_ns <= static_cast<std::uint64_t>((2 * process_.options.election_timeout).count());
+  return age_ns <= static_cast<std::uint64_t>((2 * process_.get_election_timeout()).count());
 }
 
 const ShardRecord* Election::find_eligible_record() const {
@@ -124,7 +123,7 @@ void Election::try_creation(const ShardRecord& record) {
 
 void Election::try_takeover(const ShardRecord& record, bool is_applying) {
   const LogPosition own_last = process_.log.get_last_position();
-  const bool may_defer = get_silence() < 2 * process_.options.election_timeout;
+  const bool may_defer = get_silence() < 2 * process_.get_election_timeout();
   std::vector<Member> supporters;
   for (const auto& [voter, version, response] : votes_) {
     if (!response.agrees || !may_take_over(record, voter)) continue;

@@ -26,7 +26,7 @@ void Membership::update_record(const ShardRecord& record) {
 }
 
 void Membership::handle_tick() {
-  const Duration timeout = process_.options.election_timeout;
+  const Duration timeout = process_.get_election_timeout();
   // The adopted log may have committed entries that this primary does not know as such.
   const LogIndex required_index = std::max(process_.log.get_commit_index(), adopted_index_);
   const auto is_caught_up = [&] { return get_new_members_index() >= required_index; };
@@ -91,7 +91,8 @@ bool Membership::should_wait_for_next_member() const {
     if (member.id == 0 || is_member(member.id) || contains_member(new_members_, member.id)) return false;
     const PeerReplicator* peer = peers_.find_by_id(member.id);
     const int timeout_count = peer != nullptr && peer->is_responding() ? kMaxMoveTimeouts : 1;
-    return process_.now - start_time_ < timeout_count * process_.options.election_timeout;
+    return process_.now - start_time_ <
+           std::max(timeout_count * process_.options.election_timeout, process_.get_election_timeout());
   });
 }
 

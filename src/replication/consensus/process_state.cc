@@ -32,6 +32,7 @@ void ProcessState::raise_epoch(const RecordVersion& new_version, MemberId new_pr
   primary_id = new_primary_id;
   primary_address.reset();
   primary_heard_time = now;  // The new candidate gets a whole timeout.
+  stalls.start_epoch(now);
   copy_order = {};
   if (storage != nullptr) epoch_operation = storage->save_epoch(shard, version.epoch);
 }

@@ -9,6 +9,7 @@
 #include "replication/consensus/consensus.h"
 #include "replication/consensus/messages.h"
 #include "replication/consensus/replicated_log.h"
+#include "replication/consensus/stall_monitor.h"
 
 namespace crpc::replication::detail::agreement {
 
@@ -29,7 +30,11 @@ struct ProcessState {
                LogStorage* log_storage, RecoveredLog recovered);
 
   Epoch get_epoch() const { return version.epoch; }
+  /// How long a silent peer counts as alive. Intervals, and limits of many timeouts, use that of `options`.
+  Duration get_election_timeout() const { return stalls.get_election_timeout(); }
   Duration get_tick_interval() const { return options.election_timeout / 10; }
+  /// The longest regular interval between two messages of a primary to a backup, and between its reports.
+  Duration get_heartbeat_interval() const { return get_tick_interval(); }
   /// A backup that lacks no more than this is current.
   std::uint64_t get_max_lag_bytes() const { return options.max_uncommitted_bytes / 16; }
   /// The size at which a message with several entries ends.
@@ -45,7 +50,7 @@ struct ProcessState {
   std::uint64_t count_unapplied_bytes() const {
     return log.get_offset(log.get_commit_index()) - log.get_offset(log.get_applied_index());
   }
-  bool hears_primary() const { return now - primary_heard_time < options.election_timeout; }
+  bool hears_primary() const { return now - primary_heard_time < get_election_timeout(); }
   /// Returns the quorum_age_us for a process that last heard from its majority at `quorum_time`.
   std::uint32_t get_quorum_age_us(RunTime quorum_time) const;
 
@@ -65,6 +70,7 @@ struct ProcessState {
   LogStorage* const storage;
   const Member self;
   RunTime now{};
+  StallMonitor stalls{options.election_timeout};
 
   /// It follows the record while the epoch is zero, and is then fixed.
   ShardIdentity shard;

@@ -83,6 +83,7 @@ bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {
     if (record != nullptr) restored_store_id_.reset();
     outdated_reason_ = explain_outdated_store(requests_.front().known_version);
     request_error_.clear();
+    reply_time_ = process_.now;
     write_error_ = reply.write_error;
     requests_.pop_front();
   }

@@ -43,6 +43,14 @@ class RecordClient {
   void request_swap(const ShardRecord& expected, const ShardRecord& replacement);
   /// The next poll reads the record.
   void request_read() { read_time_.reset(); }
+  /// The same, if the last read is at least `min_age` old and every request has had a reply.
+  void request_read_if_idle(Duration min_age) {
+    if (requests_.empty() && read_time_ && process_.now - *read_time_ >= min_age) request_read();
+  }
+  /// Whether the store has answered without an error within `max_age`.
+  bool has_answered_within(Duration max_age) const {
+    return reply_time_ && process_.now - *reply_time_ < max_age;
+  }
   /// Returns true if get_record() has changed.
   bool handle_reply(StoreRequestId id, const StoreReply& reply);
   void poll();
@@ -84,6 +92,7 @@ class RecordClient {
   std::deque<Request> requests_;
   StoreRequestId last_request_id_ = 0;
   std::optional<RunTime> read_time_;
+  std::optional<RunTime> reply_time_;
   /// The reads since the record was last current.
   int urgent_read_count_ = 0;
   std::optional<Swap> swap_;

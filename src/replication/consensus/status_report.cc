@@ -104,7 +104,7 @@ void describe_primary(const ProcessState& process, const Primary& primary, Conse
 }
 
 std::string explain_refusal(const ProcessState& process, const Candidacy& candidacy) {
-  const std::vector<Member> responders = candidacy.list_responders(2 * process.options.election_timeout);
+  const std::vector<Member> responders = candidacy.list_responders(2 * process.get_election_timeout());
   if (!process.hears_primary() &&
       !is_takeover_quorum(candidacy.get_record(), responders, candidacy.list_short_logs()))
     return explain_missing_quorum(candidacy.get_record(), responders);

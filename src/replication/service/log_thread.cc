@@ -357,17 +357,19 @@ void LogThread::send_request(const Address& peer, Lane lane, const Buffer& reque
   const TimePoint now = endpoint_.get_time();
   const LogPort port = route.select_port(now);
   send_to_port(peer, port, port.port != 0 ? &route : nullptr, lane, request);
-  // A candidate's request is a fetch, whose duplicate would get a second copy of a large response.
-  if (lane != Lane::kEntries || consensus_->get_role() == ConsensusRole::kCandidate ||
-      !route.start_lookup(now))
-    return;
+  // On the main port alone, a heartbeat or a vote would wait behind the datagrams of clients.
+  if (lane == Lane::kControl && port.port == 0 && route.get_log_port().port != 0)
+    send_to_port(peer, route.get_log_port(), &route, lane, request);
+  // The duplicate of a candidate's fetch would get a second copy of a large response.
+  const bool is_fetch = lane == Lane::kEntries && consensus_->get_role() == ConsensusRole::kCandidate;
+  if (is_fetch || !route.start_lookup(now)) return;
   peers_.send_request(peer, Lane::kControl, kGetLogPortMethod, {},
-                      [this, peer, &route, request](const CallResult& result) {
+                      [this, peer, &route, lane, request](const CallResult& result) {
                         if (result.response().size() != sizeof(LogPort)) return;
                         const auto log_port = FieldReader(result.response()).read_value<LogPort>();
                         route.set_log_port(log_port);
                         // Consensus tolerates a duplicate, which therefore tests the port.
-                        send_to_port(peer, log_port, &route, Lane::kEntries, request);
+                        send_to_port(peer, log_port, &route, lane, request);
                       });
 }
 

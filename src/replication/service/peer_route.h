@@ -31,6 +31,8 @@ class PeerRoute {
     expiry_time_ = std::min(expiry_time_, now + election_timeout_ / 3);
     return now < expiry_time_ ? log_port_ : LogPort{};
   }
+  /// The latest that the peer has stated, whether or not it responds.
+  const LogPort& get_log_port() const { return log_port_; }
   /// Returns whether to ask the peer for its log port now.
   bool start_lookup(TimePoint now) {
     if (now < std::max(expiry_time_, next_lookup_time_)) return false;

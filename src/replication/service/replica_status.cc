@@ -27,6 +27,7 @@ static void write_status(MessageWriter& writer, const ReplicaStatus& status) {
   writer.write_field(status.known_commit_index);
   writer.write_field(status.member_id);
   writer.write_field(status.directory_id);
+  writer.write_field(status.election_timeout_ms);
 }
 
 static bool read_status(MessageReader& reader, ReplicaStatus& status) {
@@ -42,6 +43,9 @@ static bool read_status(MessageReader& reader, ReplicaStatus& status) {
   reader.read_field(status.known_commit_index);
   reader.read_field(status.member_id);
   reader.read_field(status.directory_id);
+  TailField<std::uint32_t> election_timeout_ms;
+  reader.read_field(election_timeout_ms);
+  status.election_timeout_ms = election_timeout_ms.value_or(0);
   try {
     if (!record.empty()) status.record = decode_record(record, "in a replica's status");
   } catch (const Error&) {

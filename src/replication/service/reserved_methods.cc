@@ -116,8 +116,12 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
   endpoint.register_method(kGetLogPortMethod, report_log_port, {.name = "replication.GetLogPort"});
   const auto report_activity = [this, &endpoint](ServerCall call) {
     if (!authorize_call(call)) return;
+    ServingState& serving = log_thread_.get_serving_state();
+    const bool is_primary = serving.get_period() != kNotServing;
+    const bool has_expected_role =
+        call.request().empty() ? is_primary : !is_primary && log_thread_.get_statistics().is_ready != 0;
     const bool is_busy =
-        log_thread_.get_serving_state().check_primary_busy(endpoint.get_time(), options_.election_timeout);
+        has_expected_role && serving.check_busy(endpoint.get_time(), options_.election_timeout);
     call.respond(as_bytes(is_busy ? "1" : ""));
   };
   endpoint.register_method(kIsPrimaryBusyMethod, report_activity, {.name = "replication.IsPrimaryBusy"});

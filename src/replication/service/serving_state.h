@@ -60,10 +60,8 @@ class ServingState {
   }
   void end_work(TimePoint now) { work_.end_work(now); }
   std::atomic<const std::byte*>& get_latest_query() { return work_.get_latest_query(); }
-  /// True if the replica serves, and its log thread is in application code that has not hung. Makes the
-  /// sockets refuse a query that has.
-  bool check_primary_busy(TimePoint now, Duration election_timeout) {
-    if (get_period() == kNotServing) return false;
+  /// True if the log thread is busy and has not hung. Makes the sockets refuse a query that has.
+  bool check_busy(TimePoint now, Duration election_timeout) {
     const auto [is_busy, hung_query] = work_.check_work(now, election_timeout);
     if (hung_query != nullptr && hung_query_.exchange(hung_query) != hung_query) wake_sockets();
     return is_busy;

@@ -84,7 +84,9 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
                        .recent_peers = source.recent_peers,
                        .known_commit_index = source.known_commit_index,
                        .member_id = source.self.id,
-                       .directory_id = source.self.directory_id};
+                       .directory_id = source.self.directory_id,
+                       .election_timeout_ms = static_cast<std::uint32_t>(source.election_timeout /
+                                                                         std::chrono::milliseconds(1))};
   if (source.epoch > 0) serving_.set_history({consensus_.get_cluster_id(), source.epoch});
   if (state != nullptr) reported_loss_ = state->get_reported_loss();
   if (get_recovery_generation(reported_loss_.epoch) >= get_recovery_generation(source.epoch))
@@ -113,6 +115,7 @@ void StatusPublisher::publish_gauges(const ReplicaStatus& status, const Consensu
   statistics_.is_healthy.set_value(status.is_healthy);
   statistics_.has_store_error.set_value(!status.store_error.empty());
   statistics_.has_reported_loss.set_value(!status.reported_loss.empty());
+  statistics_.election_timeout_ms.set_value(status.election_timeout_ms);
   statistics_.commit_index.set_value(status.commit_index);
   statistics_.applied_index.set_value(status.applied_index);
   statistics_.lag_entries.set_value(lag_entries);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "crpc/types.h"
+#include "replication/consensus/stall_monitor.h"
 
 namespace crpc::replication::detail {
 
@@ -27,14 +28,17 @@ class WorkMonitor {
   std::atomic<const std::byte*>& get_latest_query() { return latest_query_; }
 
   struct Verdict {
-    /// The log thread is in application code, and the backups should wait for it.
+    /// The log thread is in application code or late for its turn, and its peers should wait for it.
     bool is_busy = false;
     /// The input of the query that has hung, or null.
     const std::byte* hung_query = nullptr;
   };
   /// Thread-safe. A query reads no clock, so its time counts from the first check that sees it.
   Verdict check_work(TimePoint now, Duration election_timeout) {
-    if (now >= end_time_.load(std::memory_order_acquire)) return {};
+    if (const TimePoint end_time = end_time_.load(std::memory_order_acquire); now >= end_time) {
+      const Duration delay = now - end_time;
+      return {.is_busy = delay > election_timeout / 5 && delay < get_max_election_timeout(election_timeout)};
+    }
     const Step step{start_time_.load(std::memory_order_relaxed),
                     latest_query_.load(std::memory_order_relaxed)};
     const std::scoped_lock lock(mutex_);
