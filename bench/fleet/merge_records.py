@@ -3,7 +3,7 @@
 
 import argparse
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from statistics import mean
 from typing import Iterable
@@ -53,6 +53,16 @@ def summarize_machines(fleet: FleetRecords, name: str, start: float, end: float)
     return rows
 
 
+def compute_peak_rate(results: list[Record]) -> float:
+    """Returns the calls per second of all clients in the best second, which has two timeline intervals."""
+    rates: dict[int, float] = defaultdict(float)
+    for result in results:
+        for index, interval in enumerate(result["timeline"]):
+            rates[index] += interval["calls_per_second"] / 2
+            rates[index + 1] += interval["calls_per_second"] / 2
+    return max(rates.values(), default=0)
+
+
 def summarize_calls(fleet: FleetRecords, phase: Phase) -> Row:
     results = fleet.list_results(phase)
     row = {"phase": phase.name, "clients": str(len(results)), "p50 ms": format_latency(results, "p50_us"),
@@ -74,7 +84,11 @@ def summarize_calls(fleet: FleetRecords, phase: Phase) -> Row:
         "resent": f"{compute_ratio(counters['retransmissions'], call_count):.1%}",
         "probes": f"{compute_ratio(counters['probes_sent'], counters['datagrams_sent']):.1%}"})
     if fleet.shards:
-        return {**row, "takeovers": str(sum(fleet.list_takeovers(phase.start, phase.end + DRAIN_SECONDS)))}
+        success_count = sum(result["ok"] for result in results)
+        return {**row, "peak calls/s": f"{compute_peak_rate(results):,.0f}",
+                **{f"{name}/call": f"{compute_ratio(counters[f'datagrams_{name}'], success_count):.3f}"
+                   for name in ("sent", "received")},
+                "takeovers": str(sum(fleet.list_takeovers(phase.start, phase.end + DRAIN_SECONDS)))}
     run_count = sum(count_handler_runs(record["processes"][phase.name], phase.load_start, phase.end)
                     for record in fleet.machines["server"])
     return {**row, "servers' calls/s": f"{run_count / (phase.end - phase.load_start):,.0f}"}
