@@ -121,6 +121,8 @@ class Cluster {
   /// The one-way delay of a link without faults.
   Duration latency;
   bool is_insecure;
+  /// See run_resumption_seed.
+  bool resumes_connections = false;
   /// The links are slow, and the workload exceeds their capacity or that of a server for long enough to start
   /// admission control.
   bool has_overload = random.draw_event(0.04);

@@ -84,10 +84,9 @@ void count_outcomes(Cluster& cluster, CallHistory& history) {
   cluster.count_event("drop", "receive_queue", network.receive_queue_drops);
 }
 
-}  // namespace
-
-SeedResult run_seed(std::uint64_t seed, std::FILE* trace) {
+SeedResult run_cluster(std::uint64_t seed, std::FILE* trace, bool resumes_connections) {
   Cluster cluster(seed, trace);
+  cluster.resumes_connections = resumes_connections;
   CallHistory history(cluster);
   WireChecker wire_checker(cluster, history);
   Workload workload(cluster, history);
@@ -116,6 +115,14 @@ SeedResult run_seed(std::uint64_t seed, std::FILE* trace) {
   cluster.require(history.find_unfinished_call() == nullptr, "completion", "a call outlived its endpoint");
   count_outcomes(cluster, history);
   return std::move(cluster.result);
+}
+
+}  // namespace
+
+SeedResult run_seed(std::uint64_t seed, std::FILE* trace) { return run_cluster(seed, trace, false); }
+
+SeedResult run_resumption_seed(std::uint64_t seed, std::FILE* trace) {
+  return run_cluster(seed, trace, true);
 }
 
 }  // namespace crpc::simulation

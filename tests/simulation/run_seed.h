@@ -21,6 +21,8 @@ struct SeedResult {
 
 /// Runs the cluster, workload and faults that `seed` determines. Writes every event to `trace`, if set.
 SeedResult run_seed(std::uint64_t seed, std::FILE* trace = nullptr);
+/// As run_seed, with a second connection to each server, which resumes from the first.
+SeedResult run_resumption_seed(std::uint64_t seed, std::FILE* trace = nullptr);
 /// As run_seed, for shards that exchange addresses, have stale DNS records, and redirect to a new primary.
 SeedResult run_routing_seed(std::uint64_t seed, std::FILE* trace = nullptr);
 

@@ -24,6 +24,7 @@ struct Arguments {
   bool trace = false;
   bool is_routing = false;
   bool is_replication = false;
+  bool is_resumption = false;
 };
 
 thread_local std::uint64_t current_seed = 0;
@@ -45,6 +46,7 @@ int run_seeds(const Arguments& arguments) {
   std::uint64_t failure_count = 0;
   auto* run_scenario = arguments.is_routing ? run_routing_seed : run_seed;
   if (arguments.is_replication) run_scenario = run_replication_seed;
+  if (arguments.is_resumption) run_scenario = run_resumption_seed;
   const auto run_job = [&] {
     for (std::uint64_t offset = next_offset++; offset < arguments.seed_count; offset = next_offset++) {
       current_seed = arguments.first_seed + offset;
@@ -87,6 +89,8 @@ int main(int argc, char** argv) {
   app.add_flag("--routing", arguments.is_routing, "Simulate exchanged addresses, stale DNS and redirects");
   app.add_flag("--replication", arguments.is_replication, "Simulate replicated shards and sharded sessions")
       ->excludes("--routing");
+  app.add_flag("--resumption", arguments.is_resumption, "Add connections that resume without a key exchange")
+      ->excludes("--routing", "--replication");
   app.add_flag("--trace", arguments.trace, "Print every call, fault and decoded datagram")->excludes(jobs);
   CLI11_PARSE(app, argc, argv);
 

@@ -16,6 +16,16 @@ TEST_P(RandomizedSimulationTest, InvariantsHold) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, RandomizedSimulationTest, ::testing::Range<std::uint64_t>(0, 4));
 
+TEST(ResumptionSimulationTest, InvariantsHold) {
+  std::uint64_t resumption_count = 0;
+  for (std::uint64_t seed = 1; seed <= CRPC_SEEDS_PER_SHARD; ++seed) {
+    SeedResult result = run_resumption_seed(seed);
+    ASSERT_EQ(result.violation, "") << "replay with: crpc-simulate --resumption --trace --seed " << seed;
+    resumption_count += result.counts[{"wire", "resumption"}];
+  }
+  EXPECT_GT(resumption_count, 0U);
+}
+
 TEST(SimulationRegressionTest, ProbeTimeoutStaysBelowTheIdleTimeout) {
   EXPECT_EQ(run_seed(824688).violation, "");
   EXPECT_EQ(run_seed(7440914).violation, "");

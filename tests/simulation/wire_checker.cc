@@ -52,8 +52,13 @@ void WireChecker::check_sent_datagram(const testing::Datagram& datagram) {
     check_data(datagram);
   } else if (!has_type(datagram.bytes, DatagramType::kHello)) {
     check_control_reply(datagram);
-  } else if (const detail::HelloPurpose purpose = read_layout<detail::Hello>(datagram.bytes)->purpose;
-             purpose == detail::HelloPurpose::kConnect || purpose == detail::HelloPurpose::kInspect) {
+  } else if (const auto parameters = detail::read_handshake_parameters<detail::Hello>(datagram.bytes);
+             parameters->key_exchange) {
+    if (parameters->is_resumption) {
+      const auto& request = *read_layout<detail::ResumptionRequest>(*parameters->key_exchange);
+      requested_secrets_[read_layout<detail::Hello>(datagram.bytes)->handshake.client_nonce] = {
+          request.connection_id, request.secret_index};
+    }
     record_request(datagram, get_client_connection_id(datagram.bytes));
   }
 }
@@ -104,6 +109,13 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
   cluster_.require(entry->second == key_exchange, "connection-id", "connection id {:x} was issued twice",
                    std::uint64_t{welcome.connection_id});
   if (!is_new) return cluster_.count_event("wire", "repeated_welcome");
+  if (const auto secret = requested_secrets_.find(welcome.handshake.client_nonce);
+      secret != requested_secrets_.end()) {
+    cluster_.count_event("wire", "resumption");
+    cluster_.require(used_secrets_.insert(secret->second).second, "resumption",
+                     "secret {} of connection {:x} has opened two connections", secret->second.second,
+                     secret->second.first);
+  }
   const detail::ConnectionKeys& keys = cluster_.cipher.add_connection(welcome);
   cluster_.require(
       traffic_keys_.insert(keys.send_key).second && traffic_keys_.insert(keys.receive_key).second, "nonce",

@@ -59,6 +59,11 @@ class WireChecker {
   /// The server's Noise message for each connection id.
   std::map<std::uint64_t, std::string> key_exchanges_;
   std::set<detail::TrafficKey> traffic_keys_;
+  /// As in ResumptionRequest.
+  using SecretId = std::pair<std::uint64_t, std::uint32_t>;
+  /// By the nonce of the HELLO.
+  std::map<detail::Nonce, SecretId> requested_secrets_;
+  std::set<SecretId> used_secrets_;
   /// By what the reply repeats: the client's connection id or the datagram's suffix.
   std::unordered_multimap<std::uint64_t, Stimulus> stimuli_;
   /// By connection id and address: what the server has received from there, less what it sent before

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <memory>
 
-#include "core/client/peer.h"
 #include "simulation/delayed_holder.h"
 #include "simulation/queue_checker.h"
+#include "simulation/resumption_role.h"
 #include "util/clock.h"
 #include "wire/entries.h"
 
@@ -159,12 +159,16 @@ SessionRecord& Workload::open_session(const Process& client, Machine& server, st
   if (options.slot_count == 32 && sessions_.size() % 2 == 0) options.slot_count = 0;  // The default.
   if (random_.draw_event(0.15)) options.max_queued_calls = random_.draw_value<std::uint32_t>({1, 2, 8});
   options.service_name = server.node->get_service_name();
+  if (cluster_.resumes_connections && random_.draw_event(0.6)) options.connection_index = 1;
   cluster_.write_trace("m{} opens session {} to m{}: slots={} credits={} pinned={}", client.machine->index,
                        sessions_.size(), server.index, options.slot_count, options.credit_count,
                        options.pin_incarnation);
   SessionRecord& session = sessions_.emplace_back(
       SessionRecord{sessions_.size(), client, &server, options,
                     client.endpoint->open_session(server.node->get_address(), options)});
+  if (cluster_.resumes_connections)
+    set_resumption_role(session.handle, options.connection_index == 0 ? detail::ResumptionRole::kKeepsSecrets
+                                                                      : detail::ResumptionRole::kResumes);
   session.peer_id = static_cast<detail::ClientSession&>(session.handle.get_backend()).peer->id;
   client.machine->peer_ids.insert(session.peer_id);
   return session;

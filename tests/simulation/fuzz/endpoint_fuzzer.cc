@@ -10,6 +10,7 @@
 #include "simulation/datagram_cipher.h"
 #include "simulation/fuzz/frame_generator.h"
 #include "simulation/fuzz/require.h"
+#include "simulation/resumption_role.h"
 
 namespace crpc::fuzz {
 namespace {
@@ -81,12 +82,19 @@ class EndpointPair {
 
   void open_session(Session& session) {
     const std::uint32_t bits = input_.read_byte();
-    session = client_.open_session(server_, {.slot_count = 1 + (bits & 7),
-                                             .credit_count = (bits & 8) != 0 ? 8U : 0U,
-                                             .pin_incarnation = (bits & 16) != 0,
-                                             .service_name = std::array<ServiceName, 4>{
-                                                 ServiceName::make_unnamed(), ServiceName::make_unnamed(),
-                                                 "shard/1", "shard/2"}[(bits >> 5) & 3]});
+    const bool uses_resumption = (flags_ & 8) != 0;
+    const bool is_second = &session == &sessions_[1];
+    session = client_.open_session(
+        server_,
+        {.slot_count = 1 + (bits & 7),
+         .credit_count = (bits & 8) != 0 ? 8U : 0U,
+         .pin_incarnation = (bits & 16) != 0,
+         .service_name = std::array<ServiceName, 4>{ServiceName::make_unnamed(), ServiceName::make_unnamed(),
+                                                    "shard/1", "shard/2"}[(bits >> 5) & 3],
+         .connection_index = uses_resumption && is_second ? 1U : 0U});
+    if (uses_resumption)
+      simulation::set_resumption_role(
+          session, is_second ? detail::ResumptionRole::kResumes : detail::ResumptionRole::kKeepsSecrets);
   }
 
   void submit_call(const Session& session) {
