@@ -101,6 +101,10 @@ class EventLoop {
   void record_task_calls(std::uint64_t call_count) { task_call_count_ += call_count; }
 
   ClientEngine& get_client() { return client_; }
+  /// See BatchReceiver::get_horizon.
+  TimePoint get_receive_horizon() const { return receiver_.get_horizon(); }
+  /// Returns what the CallResolvers of this endpoint share. They own it.
+  std::weak_ptr<void>& get_resolver_state() { return resolver_state_; }
   std::shared_ptr<const Statistics> share_statistics() const { return statistics_; }
   /// Accompanies all new work but a submission, because a foreign loop may wait for an outdated deadline.
   void wake_foreign_loop() {
@@ -159,6 +163,7 @@ class EventLoop {
   std::function<std::string()> format_extra_metrics_;
   BatchReceiver receiver_;
   CallSource* call_source_ = nullptr;
+  std::weak_ptr<void> resolver_state_;
   TaskQueue tasks_;
   TaskQueue urgent_tasks_;
   std::vector<std::function<void()>> continuations_;

@@ -30,31 +30,7 @@ class KnownIssuePrimaryChoiceTest : public ShardLoadFixture {
     return nodes;
   }
 
-  /// Kills the primary while each of `client_count` clients awaits a result that needs 0.5 s of a replica's
-  /// link. Returns the epoch 4 s later.
-  Epoch measure_epoch_after_takeover(std::size_t client_count) {
-    options.hardware.egress_bits_per_second = 16e6;
-    result_bytes = 1'000'000;
-    start_shard();
-    for (std::size_t index = 0; index < client_count; ++index) {
-      crpc::testing::Node& node = simulation.add_client();
-      const Session target = open_shard(node);
-      EXPECT_EQ(call_method(target, kListMethod), "");
-      sessions.emplace_back(&node, target);
-    }
-    for (const auto& [node, target] : sessions) {
-      simulation.partition_one_way(get_node(0), *node);
-      start_call(target, kAppendMethod, "", {.timeout = 40s});
-    }
-    simulation.run_for(50ms);
-    EXPECT_EQ(get_state(1).items.size(), client_count);
-    get_node(0).crash();
-    simulation.run_for(4s);
-    return get_replica(wait_for_primary()).get_status().epoch;
-  }
-
   static constexpr Duration kLatency = 500us;
-  std::vector<std::pair<crpc::testing::Node*, Session>> sessions;
 };
 
 // See journal/bugs/lossy-primary-never-hands-over.md.
@@ -78,19 +54,6 @@ TEST_F(KnownIssuePrimaryChoiceTest, PrimaryThatNoClientReachesHandsOverWithinThe
   measure_goodput(4s);
   ASSERT_NE(wait_for_primary(), 0U);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failures(), 0U), "count_failures");
-}
-
-// See journal/bugs/resolving-clients-cause-handovers.md.
-using ResolutionControlTest = KnownIssuePrimaryChoiceTest;
-
-TEST_F(ResolutionControlTest, ShortResolutionsCauseNoHandover) {
-  EXPECT_EQ(measure_epoch_after_takeover(2), 2U);
-}
-
-TEST_F(KnownIssuePrimaryChoiceTest, LongResolutionsCauseNoHandover) {
-  const Epoch epoch = measure_epoch_after_takeover(10);
-  ASSERT_GE(epoch, 2U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(epoch, 2U) << log_text, "handing over");
 }
 
 }  // namespace

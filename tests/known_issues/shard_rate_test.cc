@@ -10,23 +10,10 @@ namespace {
 class KnownIssueShardRateTest : public ShardLoadFixture {
  protected:
   /// Stops the earlier load, and spreads `calls_per_second` over `session_count` new sessions.
-  void restart_load(int session_count, double calls_per_second, Duration start_interval = {},
-                    bool shares_connection = true) {
+  void restart_load(int session_count, double calls_per_second) {
     for (crpc::testing::CallStream& stream : streams) stream.stop_calls();
-    for (int index = 0; index < session_count; ++index) {
-      start_commands(*client, calls_per_second / session_count,
-                     {.connection_index = shares_connection ? 0 : ++connection_count});
-      simulation.run_for(start_interval);
-    }
-  }
-
-  /// Pauses the primary for 100 ms, and returns the goodput of the next 1.5 s.
-  double measure_goodput_after_pause() {
-    crpc::testing::Node& primary = get_node(wait_for_primary());
-    primary.pause();
-    simulation.run_for(100ms);
-    primary.resume();
-    return measure_goodput(1500ms);
+    for (int index = 0; index < session_count; ++index)
+      start_commands(*client, calls_per_second / session_count);
   }
 };
 
@@ -41,20 +28,6 @@ TEST_F(KnownIssueShardRateTest, DefaultSessionAddsSlotsForCommitsOf3Milliseconds
   const double goodput = measure_goodput(500ms);
   ASSERT_GT(goodput, 8000);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 18'000), "goodput");
-}
-
-// See journal/bugs/watches-saturate-a-client-thread.md. The calls use a fifth of the client's thread.
-TEST_F(KnownIssueShardRateTest, ThreadWithManyConnectionsRecoversFromAPauseOfThePrimary) {
-  client_options.hardware = {.cpu_per_datagram = 500us, .cpu_per_sent_datagram = 500us};
-  start_shard();
-  restart_load(10, 200, 20ms, /*shares_connection=*/false);
-  ASSERT_GT(measure_goodput_after_pause(), 160);
-  ASSERT_EQ(count_failures(), 0U);
-  restart_load(400, 200, 20ms, /*shares_connection=*/false);
-  ASSERT_GT(measure_goodput(1s), 160);
-  ASSERT_EQ(count_failures(), 0U);
-  const double goodput = measure_goodput_after_pause();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 160), "goodput");
 }
 
 // See journal/bugs/jitter-slows-rebuild.md.

@@ -155,9 +155,18 @@ void ClusterView::record_map(const ShardMap& map) {
   if (map.identity && map.identity->epoch > 0) trusted_ids_.insert(map.cluster_id);
   for (const ShardLocation& shard : map.shards) {
     if (map.identity && shard.epoch > 0) trusted_ids_.insert(shard.cluster_id);
-    const auto [known, is_new] = locations_.try_emplace(shard.shard_index, shard);
-    if (!is_new && shard.is_newer_than(known->second)) known->second = shard;
+    update_location(shard);
   }
+}
+
+void ClusterView::update_location(const ShardLocation& location) {
+  const auto [known, is_new] = locations_.try_emplace(location.shard_index, location);
+  if (!is_new && location.is_newer_than(known->second)) known->second = location;
+}
+
+void ClusterView::record_location(const ShardLocation& location) {
+  const auto lock = lock_views();
+  update_location(location);
 }
 
 bool ClusterView::pin_shard(std::uint32_t shard_index, std::uint64_t cluster_id) {

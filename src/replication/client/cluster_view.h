@@ -44,6 +44,8 @@ class ClusterView {
   bool accept_map(ShardMap& map, const Address& sender);
   /// A primary of `cluster_id` has opened a connection. Returns false if that is another cluster.
   bool pin_shard(std::uint32_t shard_index, std::uint64_t cluster_id);
+  /// A primary that pin_shard has accepted has stated `location`.
+  void record_location(const ShardLocation& location);
   /// A replica of the cluster was alive at `time`.
   void record_contact(TimePoint time) {
     if (time > contact_time_.load(std::memory_order_relaxed))
@@ -59,6 +61,7 @@ class ClusterView {
   std::optional<std::uint64_t> find_expected_id(std::uint32_t shard_index) const;
   bool may_be_outdated(TimePoint now) const;
   void record_map(const ShardMap& map);
+  void update_location(const ShardLocation& location);
 
   const std::size_t number_;
   /// At the creation.

@@ -60,6 +60,12 @@ void RollbackWitness::apply_verdicts(const ConnectionIds& connection_ids,
   }
 }
 
+bool RollbackWitness::take_unconfirmed_successes() {
+  bool has_success = false;
+  for (const auto& entry : claims_) has_success |= entry.second.commands->take_untracked_success();
+  return has_success;
+}
+
 void RollbackWitness::apply_progress(const ConnectionIds& connection_ids,
                                      const std::vector<ClaimFinding>& findings) {
   for (std::size_t index = 0; index < std::min(connection_ids.size(), findings.size()); ++index) {

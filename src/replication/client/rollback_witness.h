@@ -32,8 +32,9 @@ class RollbackWitness {
   std::vector<CommitClaim> list_claims(std::size_t max_message_bytes, ConnectionIds& connection_ids) const;
   /// `findings` have passed through the log.
   void apply_verdicts(const ConnectionIds& connection_ids, const std::vector<ClaimFinding>& findings);
-  /// `findings` are those of any replica, which may lag. They add the commands that the tracker cannot tell
-  /// from queries.
+  /// True if a call has succeeded that may have been a command, and no finding covers it. Clears that state.
+  bool take_unconfirmed_successes();
+  /// `findings` add the commands that the tracker cannot tell from queries.
   void apply_progress(const ConnectionIds& connection_ids, const std::vector<ClaimFinding>& findings);
   /// The shard serves in `epoch`. Drops the claims from before its latest recovery.
   void drop_recovered_claims(std::uint64_t epoch);

@@ -19,7 +19,7 @@ struct ShardDirectory {
   ServerName seeds;
   std::uint32_t shard_count = 0;
   std::shared_ptr<ClusterView> cluster{};
-  /// The locators for which ShardLocator::set_connecting is true.
+  /// The locators with a connecting listener. See ShardLocator::add_connecting_listeners.
   std::unique_ptr<std::atomic<int>> connecting_count = std::make_unique<std::atomic<int>>(0);
 };
 

@@ -14,10 +14,12 @@ namespace {
 static_assert(crpc::detail::is_long_poll(kGetShardMapMethod));
 
 /// A replica without a higher epoch answers after this long, which brings its reason for refusing calls.
-constexpr std::chrono::milliseconds kWatchDuration{200};
+constexpr Duration kWatchDuration = std::chrono::milliseconds(200);
+/// A request that has no answer this long after its wait has failed.
+constexpr Duration kRequestTimeout = std::chrono::seconds(1);
 constexpr Duration kFailedWatchBackoff = std::chrono::milliseconds(20);
-/// The shard's replicas may all have moved if none has reported a serving primary for this long.
-constexpr Duration kSearchDelay = 2 * kWatchDuration;
+/// The shard's replicas may all have moved if none has reported a serving primary for this many watches.
+constexpr int kWatchesBeforeSearch = 2;
 /// Searches are half of the stall apart, within these bounds, because all clients ask the same few seeds.
 constexpr Duration kMinSearchInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxSearchInterval = std::chrono::seconds(1);
@@ -25,18 +27,63 @@ constexpr Duration kMaxSearchInterval = std::chrono::seconds(1);
 /// A watch would add two handshakes to each.
 constexpr Duration kWatchDelayPerConnectingShard = std::chrono::milliseconds(10);
 constexpr std::size_t kSeedsPerSearch = 3;
-constexpr Duration kClaimInterval = std::chrono::seconds(1);
+/// The searches for shards without a location share their datagrams, so they count this many times less.
+constexpr int kLookupsPerWatch = 8;
+/// The first refresh connects to the backups, which saves a takeover its key exchanges.
+constexpr Duration kFirstRefreshDelay = std::chrono::milliseconds(800);
+/// After a change of the location or a failed refresh, a backup may lack a connection.
+constexpr Duration kReconnectDelay = std::chrono::seconds(5);
+/// A connection stays valid for half of the server's idle_timeout, by default 30 s.
+constexpr Duration kRefreshInterval = std::chrono::seconds(25);
 
 }  // namespace
 
-ShardLocator::ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<const ShardDirectory> directory,
-                           std::uint32_t shard_index, RollbackWitness& witness, Listener listener)
+/// The locators of one endpoint, which own it together.
+struct LocatorRegistry {
+  ControlBudget budget;
+  /// By view and shard index.
+  std::map<std::pair<const ClusterView*, std::uint32_t>, std::weak_ptr<ShardLocator>> locators;
+};
+
+std::shared_ptr<ShardLocator> ShardLocator::find_or_create(
+    crpc::detail::EventLoop& loop, const std::shared_ptr<const ShardDirectory>& directory,
+    std::uint32_t shard_index) {
+  auto registry = std::static_pointer_cast<LocatorRegistry>(loop.get_resolver_state().lock());
+  if (!registry) loop.get_resolver_state() = registry = std::make_shared<LocatorRegistry>();
+  std::weak_ptr<ShardLocator>& entry = registry->locators[{directory->cluster.get(), shard_index}];
+  std::shared_ptr<ShardLocator> locator = entry.lock();
+  if (!locator) entry = locator = std::make_shared<ShardLocator>(loop, registry, directory, shard_index);
+  // Another thread, or the opening of a session, may have learned more.
+  if (const auto location = directory->cluster->find_location(shard_index))
+    locator->apply_location(*location);
+  return locator;
+}
+
+ShardLocator::ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<LocatorRegistry> registry,
+                           std::shared_ptr<const ShardDirectory> directory, std::uint32_t shard_index)
     : loop_(loop),
+      registry_(std::move(registry)),
       directory_(std::move(directory)),
       shard_index_(shard_index),
-      witness_(witness),
-      listener_(std::move(listener)),
-      location_(get_cluster().find_location(shard_index)) {}
+      watch_share_(registry_->budget.make_watch_share()) {
+  hasten_refresh(kFirstRefreshDelay);
+}
+
+ShardLocator::~ShardLocator() { registry_->locators.erase({directory_->cluster.get(), shard_index_}); }
+
+ControlBudget& ShardLocator::get_budget() const { return registry_->budget; }
+
+// Every change of the members raises the epoch, and so ends the connection that `response` has opened.
+void ShardLocator::record_opening(const OpenResponse& response) {
+  record_contact(loop_.get_time());
+  if (!response.cluster_id || !response.locations || response.locations->empty())
+    return hasten_refresh(kFirstRefreshDelay);
+  ShardLocation location = response.locations->front();
+  location.shard_index = shard_index_;
+  location.cluster_id = *response.cluster_id;
+  get_cluster().record_location(location);
+  apply_location(location);
+}
 
 Session ShardLocator::open_session(const Address& address, const ServiceName& service_name) const {
   return Session(loop_.open_session(address, {.service_name = service_name}, false));
@@ -56,81 +103,176 @@ ShardLocator::Replica* ShardLocator::find_replica(const Address& address) {
   }
 }
 
-void ShardLocator::set_connecting(bool is_connecting) {
-  if (std::exchange(is_connecting_, is_connecting) != is_connecting)
-    *directory_->connecting_count += is_connecting ? 1 : -1;
+// A session of their own gives the requests of each connection their own slots.
+Session ShardLocator::open_replica_session(const Address& address) {
+  get_replica(address);
+  return open_session(address, directory_->make_service_name(shard_index_));
 }
 
-TimePoint ShardLocator::watch_shard(TimePoint stall_time, TimePoint now) {
-  if (is_connecting_ && location_ &&
-      now < stall_time + (*directory_->connecting_count - 1) * kWatchDelayPerConnectingShard)
-    return now + std::max(kWatchDelayPerConnectingShard, (now - stall_time) / 4);  // The count falls.
+crpc::detail::ClientConnection* ShardLocator::find_primary_connection() const {
+  const auto entry = location_ ? replicas_.find(location_->primary) : replicas_.end();
+  if (entry == replicas_.end() || !entry->second.session) return nullptr;
+  return static_cast<crpc::detail::ClientSession&>(entry->second.session.get_backend()).peer->connection;
+}
+
+void ShardLocator::add_connecting_listeners(int count) {
+  const bool was_connecting = connecting_listener_count_ > 0;
+  connecting_listener_count_ += count;
+  if (was_connecting != (connecting_listener_count_ > 0))
+    *directory_->connecting_count += was_connecting ? -1 : 1;
+}
+
+Duration ShardLocator::get_connecting_delay() const {
+  return location_ ? (*directory_->connecting_count - 1) * kWatchDelayPerConnectingShard : Duration::zero();
+}
+
+void ShardLocator::start_stall(Listener& listener, TimePoint stall_time) {
+  if (crpc::detail::is_linked<StallTag>(listener)) return;
+  if (stalled_listeners_.empty()) schedule_step(TimePoint{});
+  listener.stall_start_time_ = stall_time;
+  stalled_listeners_.push_back(listener);
+  watch_share_.set_active(true);
+}
+
+void ShardLocator::end_stall(Listener& listener) {
+  if (!crpc::detail::is_linked<StallTag>(listener)) return;
+  crpc::detail::unlink_element<StallTag>(listener);
+  if (stalled_listeners_.empty()) cancel_step();
+  update_watch_share();
+}
+
+void ShardLocator::update_watch_share() {
+  const auto has_request = [](const auto& entry) { return entry.second.request_time == TimePoint::max(); };
+  watch_share_.set_active(!stalled_listeners_.empty() || std::ranges::any_of(replicas_, has_request));
+}
+
+void ShardLocator::schedule_step(TimePoint time) {
+  if (timer_ && timer_->first <= time) return;
+  cancel_step();
+  timer_ = loop_.start_timer(time, [weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock()) self->run_step();
+  });
+}
+
+void ShardLocator::cancel_step() {
+  if (timer_) loop_.cancel_timer(*std::exchange(timer_, std::nullopt));
+}
+
+void ShardLocator::run_step() {
+  cancel_step();
+  update_watch_share();
+  if (stalled_listeners_.empty()) return;
+  const TimePoint now = loop_.get_time();
+  try {
+    schedule_step(watch_shard(now));
+  } catch (const std::bad_alloc&) {
+    schedule_step(now + kFailedWatchBackoff);
+  }
+}
+
+TimePoint ShardLocator::watch_shard(TimePoint now) {
+  const TimePoint stall_time = stalled_listeners_.front().stall_start_time_;
+  const Duration watch_duration = get_budget().scale_request_interval(kWatchDuration);
   const auto get_search_time = [&] {
-    return location_ ? std::max(search_time_, std::max(stall_time, answer_time_) + kSearchDelay)
-                     : search_time_;
+    if (!location_) return search_time_;
+    return std::max(search_time_, std::max(stall_time, answer_time_) + kWatchesBeforeSearch * watch_duration);
   };
   if (now >= get_search_time()) {
-    search_time_ = now + std::clamp((now - stall_time) / 2, kMinSearchInterval, kMaxSearchInterval);
+    const Duration min_interval =
+        get_budget().scale_request_interval({}) / (location_ ? 1 : kLookupsPerWatch);
+    search_time_ = now + std::max(std::clamp((now - stall_time) / 2, kMinSearchInterval, kMaxSearchInterval),
+                                  min_interval);
     ask_other_replicas();
   }
   if (!location_) return get_search_time();
-  const bool is_primary_silent = listener_.is_primary_silent();
   for (const Address& address : location_->replicas) {
-    if (address != location_->primary) ask_replica(address, kWatchDuration.count(), is_primary_silent);
+    if (address != location_->primary) ask_replica(address, watch_duration);
   }
   // The primary may be too busy for further connections. In a long stall only it may know the reason.
-  if (now >= stall_time + kWatchDuration) ask_replica(location_->primary, 0, is_primary_silent);
-  TimePoint next_time = get_search_time();
+  TimePoint next_time = stall_time + kWatchDuration;
+  if (now >= next_time) {
+    ask_replica(location_->primary, Duration::zero());
+    next_time = TimePoint::max();
+  }
   for (const auto& [address, replica] : replicas_) {
     if (replica.request_time > now) next_time = std::min(next_time, replica.request_time);
   }
-  return next_time;
+  return std::min(next_time, get_search_time());
 }
 
-void ShardLocator::refresh_location() {
+// Clients that started together would otherwise all connect to the backups at once.
+void ShardLocator::hasten_refresh(Duration max_delay) {
+  const TimePoint max_time = loop_.get_time() + max_delay;
+  if (refresh_time_ <= max_time) return;
+  const auto jitter = crpc::detail::draw_random<std::uint16_t>(loop_.get_context().entropy);
+  refresh_time_ = max_time - max_delay / 2 * jitter / UINT16_MAX;
+}
+
+void ShardLocator::record_use(TimePoint now) {
+  if (now < refresh_time_ || !location_ || !get_budget().try_start_refresh(now)) return;
+  refresh_time_ = now + kRefreshInterval;
+  refresh_backups();
+}
+
+void ShardLocator::refresh_backups() {
   std::erase_if(replicas_, [&](const auto& entry) {
     return entry.first != location_->primary && std::ranges::count(location_->replicas, entry.first) == 0;
   });
-  RollbackWitness::ConnectionIds connection_ids;
-  const ShardMapRequest request{
-      .service = directory_->service, .shard_index = shard_index_, .claims = list_claims(connection_ids)};
   for (const Address& address : location_->replicas) {
     const Replica* const replica = address != location_->primary ? find_replica(address) : nullptr;
     if (replica == nullptr) continue;
-    send_request(
-        replica->session, request, [address, connection_ids](ShardLocator& self, const CallResult& result) {
-          if (const auto map = decode_client_message<ShardMap>(result.response()); map && map->findings)
-            self.witness_.apply_progress(connection_ids, *map->findings);
-          self.handle_response(address, result, false);
-          if (!result.is_ok()) self.ask_replica(self.location_->primary, 0, false);
-        });
+    send_request(replica->session, {.service = directory_->service, .shard_index = shard_index_},
+                 [address](ShardLocator& self, const CallResult& result) {
+                   self.handle_response(address, result, false);
+                   if (result.is_ok()) return;
+                   self.hasten_refresh(kReconnectDelay);
+                   self.ask_replica(self.location_->primary, Duration::zero());
+                 });
   }
 }
 
-void ShardLocator::ask_replica(const Address& address, std::uint32_t max_wait_ms, bool is_primary_silent) {
+void ShardLocator::ask_replica(const Address& address, Duration max_wait) {
   Replica* const replica = find_replica(address);
   const TimePoint now = loop_.get_time();
   if (replica == nullptr || now < replica->request_time) return;
+  const auto silent_count =
+      static_cast<std::uint32_t>(std::ranges::count_if(stalled_listeners_, &Listener::is_cut_off));
+  const ShardMapRequest request{
+      .service = directory_->service,
+      .shard_index = shard_index_,
+      .known_epoch = location_->epoch,
+      .max_wait_ms = static_cast<std::uint32_t>(max_wait / std::chrono::milliseconds(1)),
+      .is_primary_silent = silent_count > 0,
+      .cluster_id = get_expected_cluster_id(),
+      .silent_connection_count = silent_count};
+  const auto handle_result = [address, now, max_wait, known_epoch = location_->epoch](
+                                 ShardLocator& self, const CallResult& result) {
+    self.handle_response(address, result, true);
+    if (const auto entry = self.replicas_.find(address); entry != self.replicas_.end()) {
+      // A watch that has lasted its whole wait is renewed at once.
+      const Duration interval = result.is_ok() && max_wait > Duration::zero()
+                                    ? max_wait
+                                    : self.get_budget().scale_request_interval(
+                                          result.is_ok() ? kWatchDuration : kFailedWatchBackoff);
+      entry->second.request_time = self.location_->epoch != known_epoch ? now : now + interval;
+    }
+    self.update_watch_share();
+    if (!self.stalled_listeners_.empty()) self.schedule_step(TimePoint{});
+  };
   replica->request_time = TimePoint::max();
-  send_request(replica->session,
-               {directory_->service, shard_index_, location_->epoch, max_wait_ms, is_primary_silent,
-                get_expected_cluster_id()},
-               [address, now, known_epoch = location_->epoch](ShardLocator& self, const CallResult& result) {
-                 self.handle_response(address, result, true);
-                 const auto entry = self.replicas_.find(address);
-                 if (entry == self.replicas_.end()) return;
-                 const Duration interval = result.is_ok() ? Duration(kWatchDuration) : kFailedWatchBackoff;
-                 entry->second.request_time = self.location_->epoch != known_epoch ? now : now + interval;
-                 self.listener_.on_watch_end();
-               });
+  try {
+    send_request(replica->session, request, handle_result);
+  } catch (const std::bad_alloc&) {
+    replica->request_time = now;
+    throw;
+  }
 }
 
 // Each search takes the next seeds, and replicas of the next shard.
 void ShardLocator::ask_other_replicas() {
   if (search_count_ > 0) directory_->seeds.start_refresh();
   const std::vector<Address> seeds = directory_->seeds.get_addresses();
-  if (seeds.empty() && !location_)
-    listener_.on_refusal(Status::kUnavailable, directory_->seeds.get_lookup_error());
+  if (seeds.empty() && !location_) report_refusal(Status::kUnavailable, directory_->seeds.get_lookup_error());
   std::vector<Address> addresses;
   for (std::size_t offset = 0; offset < std::min(kSeedsPerSearch, seeds.size()); ++offset)
     addresses.push_back(seeds[(search_count_ * kSeedsPerSearch + offset) % seeds.size()]);
@@ -145,7 +287,7 @@ void ShardLocator::ask_other_replicas() {
                      self.handle_response(address, result, false);
                    });
     } catch (const Error& error) {  // A host name can have addresses of a family that this host lacks.
-      if (!location_) listener_.on_refusal(Status::kUnavailable, error.what());
+      if (!location_) report_refusal(Status::kUnavailable, error.what());
     }
   }
 }
@@ -153,7 +295,9 @@ void ShardLocator::ask_other_replicas() {
 void ShardLocator::send_request(const Session& session, const ShardMapRequest& request,
                                 std::function<void(ShardLocator&, const CallResult&)> handler) {
   session.call(kGetShardMapMethod, encode_client_message(request),
-               {.priority = Priority::kHigh, .wait_for_ready = true},
+               {.timeout = std::chrono::milliseconds(request.max_wait_ms) + kRequestTimeout,
+                .priority = Priority::kHigh,
+                .wait_for_ready = true},
                [weak_self = weak_from_this(), handler = std::move(handler)](const CallResult& result) {
                  const auto self = weak_self.lock();
                  if (self && result.status != Status::kClosed) handler(*self, result);
@@ -163,9 +307,9 @@ void ShardLocator::send_request(const Session& session, const ShardMapRequest& r
 void ShardLocator::handle_response(const Address& address, const CallResult& result, bool is_watch) {
   const auto report_failure = [&](Status status, std::string_view cause) {
     if (location_) return;
-    listener_.on_refusal(
-        status, fmt::format("no seed has stated the replicas of {}; {}: {}",
-                            directory_->make_service_name(shard_index_), address.to_string(), cause));
+    report_refusal(status,
+                   fmt::format("no seed has stated the replicas of {}; {}: {}",
+                               directory_->make_service_name(shard_index_), address.to_string(), cause));
   };
   if (!result.is_ok()) {
     const bool is_misconfigured =
@@ -176,60 +320,47 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
   std::optional<ShardMap> map = decode_client_message<ShardMap>(result.response());
   if (!map) return report_failure(Status::kUnavailable, "its shard map is malformed");
   if (map->shard_count != directory_->shard_count) {
-    return listener_.on_refusal(Status::kWrongService,
-                                fmt::format("service {} has {} shards, but the session was opened for {}",
-                                            directory_->service, map->shard_count, directory_->shard_count));
+    return report_refusal(Status::kWrongService,
+                          fmt::format("service {} has {} shards, but the session was opened for {}",
+                                      directory_->service, map->shard_count, directory_->shard_count));
   }
   if (!get_cluster().accept_map(*map, address)) {
-    if (!listener_.is_primary_silent()) return;
-    return listener_.on_refusal(
+    return report_refusal(
         Status::kWrongService,
         fmt::format("the replica at {} states that {} belongs to cluster {:016x}, which is not the session's",
                     address.to_string(), directory_->make_service_name(shard_index_),
-                    map->shards.empty() ? map->cluster_id : map->shards.front().cluster_id));
+                    map->shards.empty() ? map->cluster_id : map->shards.front().cluster_id),
+        /*requires_silence=*/true);
   }
   record_contact(loop_.get_time());
-  apply_map(*map);
+  const auto shard = std::ranges::find(map->shards, shard_index_, &ShardLocation::shard_index);
+  if (shard != map->shards.end()) apply_location(*shard);
   report_failure(Status::kUnavailable, "it has no record of that shard");
   if (!is_watch) return;
-  if (map->refusal_reason.empty() && map->shards.size() == 1 && map->shards.front().epoch > 0 &&
-      map->shards.front().epoch < witness_.get_max_epoch())
-    present_claims(map->shards.front().primary);
+  const bool is_primary = address == location_->primary;
+  if (is_primary || !map->refusal_reason.empty())
+    report_refusal(Status::kUnavailable, map->refusal_reason, /*requires_silence=*/!is_primary);
   // A replica that the shard has left behind may answer for ever.
-  if (map->refusal_reason.empty()) answer_time_ = loop_.get_time();
-  if (address == location_->primary || (!map->refusal_reason.empty() && listener_.is_primary_silent()))
-    listener_.on_refusal(Status::kUnavailable, map->refusal_reason);
+  if (!map->refusal_reason.empty()) return;
+  answer_time_ = loop_.get_time();
+  if (shard == map->shards.end() || shard->epoch == 0) return;
+  for (Listener& listener : stalled_listeners_) listener.handle_serving_location(*shard);
 }
 
-std::vector<CommitClaim> ShardLocator::list_claims(RollbackWitness::ConnectionIds& connection_ids) const {
-  const std::size_t max_bytes = loop_.get_context().options.limits.max_message_bytes;
-  return witness_.list_claims(max_bytes - std::min(max_bytes, directory_->service.size()), connection_ids);
+void ShardLocator::report_refusal(Status status, const std::string& reason, bool requires_silence) {
+  for (Listener& listener : stalled_listeners_) {
+    if (!requires_silence || listener.is_primary_silent()) listener.set_refusal_reason(status, reason);
+  }
 }
 
-void ShardLocator::present_claims(const Address& primary) {
-  if (loop_.get_time() < claim_time_ || find_replica(primary) == nullptr) return;
-  claim_time_ = loop_.get_time() + kClaimInterval;
-  RollbackWitness::ConnectionIds connection_ids;
-  const Buffer request =
-      encode_client_message(ReleaseRequest{{}, list_claims(connection_ids), get_expected_cluster_id()});
-  get_replica(primary).session.call(kReleaseConnectionMethod, request, {},
-                                    [weak_self = weak_from_this(), connection_ids](const CallResult& result) {
-                                      const auto self = weak_self.lock();
-                                      const auto response =
-                                          decode_client_message<ReleaseResponse>(result.response());
-                                      if (self && response)
-                                        self->witness_.apply_verdicts(connection_ids, response->findings);
-                                    });
-}
-
-void ShardLocator::apply_map(const ShardMap& map) {
-  const auto shard = std::ranges::find(map.shards, shard_index_, &ShardLocation::shard_index);
-  if (shard == map.shards.end()) return;
-  if (location_ && !shard->is_newer_than(*location_)) return;
+void ShardLocator::apply_location(const ShardLocation& location) {
+  if (location_ && !location.is_newer_than(*location_)) return;
   const bool has_new_primary =
-      !location_ || shard->cluster_id != location_->cluster_id || shard->epoch != location_->epoch;
-  location_ = *shard;
-  if (has_new_primary) listener_.on_new_primary();
+      !location_ || location.cluster_id != location_->cluster_id || location.epoch != location_->epoch;
+  location_ = location;
+  hasten_refresh(kReconnectDelay);
+  if (!has_new_primary) return;
+  for (Listener& listener : listeners_) listener.handle_new_primary();
 }
 
 }  // namespace crpc::replication::detail

@@ -5,38 +5,64 @@
 #include <memory>
 #include <optional>
 
-#include "replication/client/rollback_witness.h"
+#include "endpoint/task_queue.h"
+#include "replication/client/control_budget.h"
 #include "replication/client/shard_directory.h"
+#include "util/intrusive_list.h"
 
 namespace crpc::detail {
+class ClientConnection;
 class EventLoop;
 }  // namespace crpc::detail
 
 namespace crpc::replication::detail {
 
+struct LocatorRegistry;
+struct ListenerTag;
+struct StallTag;
+
 /// Learns one shard's primary and replicas by asking them, and other replicas of the service if they are
-/// unknown or do not answer.
+/// unknown or do not answer. All connections of an endpoint to the shard share it.
 class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
  public:
-  /// These run inside a callback of the endpoint.
-  struct Listener {
+  /// Its members run inside a callback of the endpoint. All but the first run only during its stall.
+  class Listener : public crpc::detail::ListHook<ListenerTag>, public crpc::detail::ListHook<StallTag> {
+   public:
     /// The shard has a higher epoch, or another cluster id that ClusterView accepts.
-    std::function<void()> on_new_primary;
-    /// Why the shard takes no calls. An empty text means that its primary knows no such reason.
-    std::function<void(Status, std::string)> on_refusal;
+    virtual void handle_new_primary() = 0;
+    /// Why the shard takes no calls. An empty `reason` means that its primary knows none.
+    virtual void set_refusal_reason(Status status, std::string reason) = 0;
     /// The reason of another replica counts only while this returns true: that replica may be cut off or
     /// behind.
-    std::function<bool()> is_primary_silent;
-    /// A request of watch_shard has ended.
-    std::function<void()> on_watch_end;
+    virtual bool is_primary_silent() const = 0;
+    /// True if it has sent to the primary for at least 100 ms without any answer.
+    virtual bool is_cut_off() const = 0;
+    /// A replica has stated that the shard serves at `location`, which may be of an earlier epoch.
+    virtual void handle_serving_location(const ShardLocation& location) = 0;
+
+   protected:
+    ~Listener() = default;
+
+   private:
+    friend class ShardLocator;
+    TimePoint stall_start_time_;
   };
 
-  ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<const ShardDirectory> directory,
-               std::uint32_t shard_index, RollbackWitness& witness, Listener listener);
+  /// Returns the locator of `loop` for that shard of the directory's ClusterView.
+  static std::shared_ptr<ShardLocator> find_or_create(crpc::detail::EventLoop& loop,
+                                                      const std::shared_ptr<const ShardDirectory>& directory,
+                                                      std::uint32_t shard_index);
+
+  /// For find_or_create.
+  ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<LocatorRegistry> registry,
+               std::shared_ptr<const ShardDirectory> directory, std::uint32_t shard_index);
   ShardLocator(const ShardLocator&) = delete;
   ShardLocator& operator=(const ShardLocator&) = delete;
-  ~ShardLocator() { set_connecting(false); }
+  ~ShardLocator();
 
+  /// `listener` leaves at its destruction.
+  void add_listener(Listener& listener) { listeners_.push_back(listener); }
+  ControlBudget& get_budget() const;
   const std::optional<ShardLocation>& get_location() const { return location_; }
   /// For these three, see ClusterView.
   std::uint64_t get_expected_cluster_id() const {
@@ -44,21 +70,26 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   }
   bool pin_cluster(std::uint64_t cluster_id) { return get_cluster().pin_shard(shard_index_, cluster_id); }
   void record_contact(TimePoint time) { get_cluster().record_contact(time); }
-  /// See RollbackWitness.
-  std::vector<CommitClaim> list_claims(RollbackWitness::ConnectionIds& connection_ids) const;
-  /// Returns a session to the primary, whose connection carries no call of the application. Requires a
-  /// location.
-  const Session& get_primary_session() { return get_replica(location_->primary).session; }
+  /// The primary has opened a connection with `response`, and pin_cluster has accepted it.
+  void record_opening(const OpenResponse& response);
 
-  /// True while calls wait for a new connection that has met no error. It delays watch_shard, the more so the
-  /// more shards are in that state.
-  void set_connecting(bool is_connecting);
-  /// Keeps one request outstanding at each backup, which that answers once it knows a higher epoch. Call it
-  /// repeatedly for as long as calls have been stalled, since `stall_time`, and at the returned time.
-  TimePoint watch_shard(TimePoint stall_time, TimePoint now);
-  /// Asks the backups once whether replicas have moved, and the primary if one fails. The backups also state
-  /// how far the connections' commands are committed. Requires a location.
-  void refresh_location();
+  /// Returns a new session to a replica, whose connection carries no call of the application. Throws Error if
+  /// the endpoint cannot send to the IP version of `address`.
+  Session open_replica_session(const Address& address);
+  /// Returns the connection of such sessions to the primary, or null.
+  crpc::detail::ClientConnection* find_primary_connection() const;
+
+  /// Counts the listeners whose calls wait for a new connection that has met no error.
+  void add_connecting_listeners(int count);
+  /// Returns how long such a listener postpones its stall: the longer the more shards have one.
+  Duration get_connecting_delay() const;
+
+  /// While any listener is stalled, each backup has one request, which it answers once it knows a higher
+  /// epoch. Does nothing if `listener` is stalled already.
+  void start_stall(Listener& listener, TimePoint stall_time);
+  void end_stall(Listener& listener);
+  /// The shard has calls. Opens or renews the connections to the backups if that is due.
+  void record_use(TimePoint now);
 
  private:
   struct Replica {
@@ -73,29 +104,41 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   /// returns null.
   Replica& get_replica(const Address& address);
   Replica* find_replica(const Address& address);
+  void schedule_step(TimePoint time);
+  void cancel_step();
+  void run_step();
+  /// Requires a stalled listener. Returns when it is next due.
+  TimePoint watch_shard(TimePoint now);
+  void update_watch_share();
+  /// Makes the next refresh due after a random time of up to `max_delay`, or earlier.
+  void hasten_refresh(Duration max_delay);
+  void refresh_backups();
   void ask_other_replicas();
-  void ask_replica(const Address& address, std::uint32_t max_wait_ms, bool is_primary_silent);
+  void ask_replica(const Address& address, Duration max_wait);
   void send_request(const Session& session, const ShardMapRequest& request,
                     std::function<void(ShardLocator&, const CallResult&)> handler);
   void handle_response(const Address& address, const CallResult& result, bool is_watch);
-  void apply_map(const ShardMap& map);
-  /// The client does not follow the primary of an earlier epoch. If that commits, the shard was rolled back.
-  void present_claims(const Address& primary);
+  /// Tells the stalled listeners, and with `requires_silence` only those whose primary is silent.
+  void report_refusal(Status status, const std::string& reason, bool requires_silence = false);
+  void apply_location(const ShardLocation& location);
 
   crpc::detail::EventLoop& loop_;
+  const std::shared_ptr<LocatorRegistry> registry_;
   const std::shared_ptr<const ShardDirectory> directory_;
   const std::uint32_t shard_index_;
-  RollbackWitness& witness_;
-  const Listener listener_;
+  crpc::detail::IntrusiveList<Listener, ListenerTag> listeners_;
+  /// In the order of start_stall.
+  crpc::detail::IntrusiveList<Listener, StallTag> stalled_listeners_;
   std::optional<ShardLocation> location_;
   std::map<Address, Replica> replicas_;
+  std::optional<crpc::detail::TimerId> timer_;
+  ControlBudget::Share watch_share_;
   /// When one of `replicas_` last answered that the shard serves.
   TimePoint answer_time_;
   TimePoint search_time_;
-  /// The earliest for the next present_claims.
-  TimePoint claim_time_;
+  TimePoint refresh_time_ = TimePoint::max();
   std::size_t search_count_ = 0;
-  bool is_connecting_ = false;
+  int connecting_listener_count_ = 0;
 };
 
 }  // namespace crpc::replication::detail

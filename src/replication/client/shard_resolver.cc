@@ -16,14 +16,17 @@ constexpr Duration kMaxTickInterval = std::chrono::milliseconds(500);
 constexpr Duration kAnsweredStallAge = std::chrono::seconds(1);
 /// A connection among hundreds probes so rarely that it counts as silent only long after an election.
 constexpr Duration kUnansweredStallAge = std::chrono::milliseconds(30);
+/// As kAnsweredStallAge, for an opening or a resolution.
+constexpr Duration kAnsweredWaitAge = std::chrono::milliseconds(200);
+/// A primary hands over if most clients have had no answer for this long.
+constexpr Duration kCutOffAge = std::chrono::milliseconds(100);
 constexpr Duration kMinAttemptBackoff = std::chrono::microseconds(500);
 constexpr Duration kMaxAttemptBackoff = std::chrono::milliseconds(50);
 /// A backoff adds at most the stall so far, divided by this, to a gap.
 constexpr int kAttemptBackoffDivisor = 16;
-/// A client with calls learns of replaced replicas this often, while it still knows one that answers.
-constexpr Duration kRefreshInterval = std::chrono::seconds(5);
-/// The first refresh also connects to the backups, which saves a takeover two of its three handshakes.
-constexpr Duration kFirstRefreshDelay = std::chrono::milliseconds(800);
+/// The witness learns this often of commands that it cannot tell from queries.
+constexpr Duration kConfirmInterval = std::chrono::seconds(4);
+constexpr Duration kClaimInterval = std::chrono::seconds(1);
 /// It covers the transfer of a large result. A new primary gets a new request at once.
 constexpr Duration kResolveTimeout = std::chrono::seconds(30);
 /// After this long the release of a connection is left to its expiry.
@@ -47,19 +50,22 @@ ResolvedOutcome make_unrecorded_outcome() {
       as_bytes("the connection has ended, and its primary had not listed the method as a replicated one")};
 }
 
-/// Clients that started together would otherwise all connect to the backups at once.
-Duration draw_refresh_delay(crpc::detail::EventLoop& loop, Duration max_delay) {
-  const auto jitter = crpc::detail::draw_random<std::uint16_t>(loop.get_context().entropy);
-  return max_delay - max_delay / 2 * jitter / UINT16_MAX;
+/// True if `connection` repeats its HELLO or probes, and nothing that it has sent in the `min_age` before
+/// `horizon` has an answer.
+bool lacks_answer(ClientConnection& connection, TimePoint horizon, Duration min_age = kUnansweredStallAge) {
+  if (connection.is_awaiting_answer()) {
+    const crpc::detail::Handshake& handshake = connection.get_handshake();
+    return handshake.has_unanswered_hello() && handshake.get_first_hello_time() + min_age <= horizon;
+  }
+  const crpc::detail::ConnectionLink* const link = connection.find_link();
+  return link != nullptr && link->recovery.get_probe_count() > 0 &&
+         link->recovery.get_acked_send_time() + min_age <= horizon;
 }
 
 /// Returns the age from which the oldest call of `connection` is stalled. Requires a link.
-Duration get_min_stall_age(const ClientConnection& connection, TimePoint now) {
+Duration get_min_stall_age(ClientConnection& connection, TimePoint horizon) {
   if (!connection.is_server_answering()) return kTickInterval;
-  const crpc::detail::LossRecovery& recovery = connection.find_link()->recovery;
-  const bool is_unanswered =
-      recovery.get_probe_count() > 0 && recovery.get_acked_send_time() + kUnansweredStallAge <= now;
-  return is_unanswered ? kUnansweredStallAge : kAnsweredStallAge;
+  return lacks_answer(connection, horizon) ? kUnansweredStallAge : kAnsweredStallAge;
 }
 
 /// True if the primary has postponed the latest HELLO. It is then alive, and overloaded by all of its
@@ -96,27 +102,11 @@ ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::
       name_(std::move(name)),
       connection_index_(session.options.connection_index),
       service_name_(directory->make_service_name(shard_index)),
-      locator_(std::make_shared<ShardLocator>(
-          loop, directory, shard_index, witness_,
-          ShardLocator::Listener{
-              .on_new_primary =
-                  [this] {
-                    has_new_primary_ = true;
-                    schedule_step(TimePoint{});
-                  },
-              .on_refusal = [this](Status status,
-                                   std::string reason) { set_refusal_reason(status, std::move(reason)); },
-              .is_primary_silent =
-                  [this] {
-                    return !witness_.has_loss() &&
-                           std::ranges::none_of(peer_.connections, &ClientConnection::is_server_answering);
-                  },
-              .on_watch_end =
-                  [this] {
-                    if (stall_time_ != TimePoint::max()) schedule_step(TimePoint{});
-                  }})),
+      locator_(ShardLocator::find_or_create(loop, directory, shard_index)),
+      tick_share_(locator_->get_budget().make_tick_share()),
       retained_calls_(loop.get_client().get_queues()),
-      refresh_time_(loop.get_time() + draw_refresh_delay(loop, kFirstRefreshDelay)) {
+      confirm_time_(loop.get_time() + kConfirmInterval) {
+  locator_->add_listener(*this);
   if (const auto& location = locator_->get_location()) {
     peer_.routes.set_only_address(location->primary);
     connect_time_ = TimePoint{};
@@ -132,7 +122,14 @@ ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::
 bool ShardResolver::handle_queue_change(TimePoint now) {
   has_queue_change_ = true;
   start_ticks(now);
-  return now >= connect_time_;
+  // An urgent task precedes the transmission of the new call, so the request needs no datagram of its own.
+  if (now >= confirm_time_) [[unlikely]] {
+    confirm_time_ = now + kConfirmInterval;
+    loop_.post_urgent_task([weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->confirm_commands();
+    });
+  }
+  return now >= connect_time_ && !has_new_primary_;
 }
 
 void ShardResolver::handle_connection_change(ClientConnection& connection, TimePoint now) {
@@ -149,7 +146,8 @@ void ShardResolver::handle_connection_change(ClientConnection& connection, TimeP
   Connection& ended = connections_.at(connection.get_id());
   // Unless the client has ended it, a takeover is the likely cause. The backups get a tick to report that,
   // which saves handshakes with the old primary.
-  const TimePoint request_time = ended.state == ConnectionState::kDeposed ? now : now + kTickInterval;
+  const bool is_deposed = ended.state == ConnectionState::kDeposed;
+  const TimePoint request_time = is_deposed ? now : now + kTickInterval;
   ended = {.state = ConnectionState::kEnded,
            .proof = ended.proof,
            .epoch = ended.epoch,
@@ -157,7 +155,7 @@ void ShardResolver::handle_connection_change(ClientConnection& connection, TimeP
            .request_time = request_time,
            .request_number = ended.request_number + 1,
            .end_time = now};
-  if (retained_calls_.has_unresolved_calls(connection.get_id())) {
+  if (!is_deposed && retained_calls_.has_unresolved_calls(connection.get_id())) {
     record_failure(now);
     connect_time_ = std::max(connect_time_, request_time);
   }
@@ -225,7 +223,75 @@ void ShardResolver::abandon_calls(const CallSelector& select_call, TimePoint now
 
 void ShardResolver::fail_calls(const CallError& error, TimePoint now) {
   is_shut_down_ = true;
+  locator_->end_stall(*this);
   retained_calls_.fail_calls(error, now);
+}
+
+// The locator's notifications.
+
+// Without calls, the resolver follows only at its next one, so that idle connections do not delay the others.
+void ShardResolver::handle_new_primary() {
+  const ShardLocation& location = *locator_->get_location();
+  const bool has_same_address = peer_.routes.get_route().address == location.primary;
+  for (auto& [id, connection] : connections_) {
+    const bool may_continue =
+        connection.epoch == 0 ? stall_time_ == TimePoint::max() : connection.epoch == location.epoch;
+    if (connection.core == nullptr || (has_same_address && may_continue)) continue;
+    connection.state = ConnectionState::kDeposed;
+    connection.core->find_exchange()->set_admission_paused(true);
+  }
+  has_new_primary_ = true;
+  locator_->end_stall(*this);
+  if (tick_time_ != TimePoint::max()) schedule_step(TimePoint{});
+}
+
+void ShardResolver::set_refusal_reason(Status status, std::string reason) {
+  // A seed's timeout must not hide the error in the configuration that another has reported.
+  if (!locator_->get_location() && status == Status::kUnavailable && refusal_status_ != status) return;
+  refusal_status_ = status;
+  refusal_reason_ = std::move(reason);
+}
+
+template <class Predicate>
+bool ShardResolver::has_primary_connection(Predicate predicate) const {
+  if (std::ranges::any_of(peer_.connections, predicate)) return true;
+  ClientConnection* const core =
+      retained_calls_.has_unresolved_calls() ? locator_->find_primary_connection() : nullptr;
+  return core != nullptr && (core->is_awaiting_answer() || core->get_call_count() > 0) && predicate(core);
+}
+
+bool ShardResolver::is_primary_silent() const {
+  return !witness_.has_loss() && !has_primary_connection([](ClientConnection* connection) {
+    return connection->is_server_answering();
+  });
+}
+
+bool ShardResolver::is_cut_off() const {
+  const TimePoint horizon = loop_.get_receive_horizon();
+  return !witness_.has_loss() && stall_time_ <= horizon - kCutOffAge &&
+         !has_primary_connection([horizon](ClientConnection* connection) {
+           // A recent handshake may have replaced a silent connection, so it counts only with an answer.
+           return connection->is_awaiting_answer() ? connection->get_handshake().is_postponed()
+                                                   : !lacks_answer(*connection, horizon, kCutOffAge);
+         });
+}
+
+void ShardResolver::handle_serving_location(const ShardLocation& location) {
+  if (location.epoch >= witness_.get_max_epoch() || loop_.get_time() < claim_time_) return;
+  claim_time_ = loop_.get_time() + kClaimInterval;
+  RollbackWitness::ConnectionIds connection_ids;
+  const Buffer request = encode_client_message(
+      ReleaseRequest{{}, list_claims(connection_ids), locator_->get_expected_cluster_id()});
+  const auto apply_verdicts = [weak_self = weak_from_this(), connection_ids](const CallResult& result) {
+    const auto self = weak_self.lock();
+    const auto response = decode_client_message<ReleaseResponse>(result.response());
+    if (self && response) self->witness_.apply_verdicts(connection_ids, response->findings);
+  };
+  try {
+    locator_->open_replica_session(location.primary)
+        .call(kReleaseConnectionMethod, request, {}, apply_verdicts);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): this host lacks the address's IP version.
+  }
 }
 
 // Steps.
@@ -241,24 +307,27 @@ void ShardResolver::schedule_step(TimePoint time) {
 void ShardResolver::start_ticks(TimePoint now) {
   if (tick_time_ != TimePoint::max()) [[likely]]
     return;
-  locator_->set_connecting(connections_.empty());
-  tick_time_ = locator_->get_location() ? now + kTickInterval : now;
-  schedule_step(tick_time_);
+  set_connecting(connections_.empty());
+  set_tick_time(locator_->get_location() ? now + kTickInterval : now);
+  schedule_step(has_new_primary_ ? TimePoint{} : tick_time_);
+}
+
+void ShardResolver::set_tick_time(TimePoint time) {
+  tick_time_ = time;
+  tick_share_.set_active(time != TimePoint::max());
+}
+
+void ShardResolver::set_connecting(bool is_connecting) {
+  if (std::exchange(is_connecting_, is_connecting) != is_connecting)
+    locator_->add_connecting_listeners(is_connecting ? 1 : -1);
 }
 
 TimePoint ShardResolver::record_failure(TimePoint now) {
   stall_time_ = std::min(stall_time_, now);
-  locator_->set_connecting(false);
+  set_connecting(false);
   schedule_step(TimePoint{});
-  return now +
-         std::clamp((now - stall_time_) / kAttemptBackoffDivisor, kMinAttemptBackoff, kMaxAttemptBackoff);
-}
-
-void ShardResolver::set_refusal_reason(Status status, std::string reason) {
-  // A seed's timeout must not hide the error in the configuration that another has reported.
-  if (!locator_->get_location() && status == Status::kUnavailable && refusal_status_ != status) return;
-  refusal_status_ = status;
-  refusal_reason_ = std::move(reason);
+  return now + locator_->get_budget().scale_tick_interval(std::clamp(
+                   (now - stall_time_) / kAttemptBackoffDivisor, kMinAttemptBackoff, kMaxAttemptBackoff));
 }
 
 void ShardResolver::run_step() {
@@ -267,7 +336,8 @@ void ShardResolver::run_step() {
   // Without sessions the peer has no call, and the end of its last connection destroys it.
   if (peer_.get_session_count() == 0) {
     record_contact();
-    tick_time_ = TimePoint::max();
+    set_tick_time(TimePoint::max());
+    locator_->end_stall(*this);
     return;
   }
   const TimePoint now = loop_.get_time();
@@ -280,17 +350,24 @@ void ShardResolver::run_step() {
 }
 
 void ShardResolver::advance_calls(TimePoint now) {
-  if (std::exchange(has_new_primary_, false)) follow_new_primary(now);
+  if (has_new_primary_) follow_new_primary(now);
   end_connections(now);
   retained_calls_.expire_calls(refusal_reason_, now);
   if (now >= tick_time_) run_tick(now);
-  if (stall_time_ <= now && !awaits_retry_time(peer_.connection))
-    schedule_step(locator_->watch_shard(stall_time_, now));
+  report_stall(now);
   retained_calls_.queue_repeated_calls();
   if (peer_.queued_count > 0) get_pool().schedule_peer(peer_, now);
   send_requests(now);
   schedule_step(std::min({tick_time_, retained_calls_.get_min_deadline(),
                           connect_time_ > now ? connect_time_ : TimePoint::max()}));
+}
+
+void ShardResolver::report_stall(TimePoint now) {
+  if (stall_time_ > now || awaits_retry_time(peer_.connection)) return locator_->end_stall(*this);
+  if (now < watch_time_) return schedule_step(watch_time_);
+  if (is_connecting_ && now < stall_time_ + locator_->get_connecting_delay())  // The delay falls.
+    return schedule_step(now + std::max(kTickInterval, (now - stall_time_) / 4));
+  locator_->start_stall(*this, stall_time_);
 }
 
 void ShardResolver::record_contact() {
@@ -307,34 +384,38 @@ void ShardResolver::run_tick(TimePoint now) {
     stall_time_ = std::min(stall_time_, now);
   } else {
     stall_time_ = TimePoint::max();
-    locator_->set_connecting(false);
+    if (wait_time_ == TimePoint::max()) set_connecting(false);
     if (locator_->get_location()) refusal_reason_.clear();
   }
-  const bool has_calls = stall_time_ <= now || peer_.queued_count + retained_calls_.get_delayed_count() > 0 ||
+  const bool has_calls = std::min(stall_time_, wait_time_) <= now ||
+                         peer_.queued_count + retained_calls_.get_delayed_count() > 0 ||
                          std::ranges::any_of(connections_, [](const auto& entry) {
                            ClientConnection* const core = entry.second.core;
                            return core != nullptr && core->find_exchange()->get_call_count() > 0;
                          });
-  tick_time_ = has_calls ? now + compute_tick_interval(now) : TimePoint::max();
-  const bool is_in_use = std::exchange(has_queue_change_, false) || has_calls;
-  if (is_in_use && now >= refresh_time_ && locator_->get_location()) {
-    refresh_time_ = now + draw_refresh_delay(loop_, kRefreshInterval);
-    locator_->refresh_location();
+  set_tick_time(has_calls ? now + compute_tick_interval(now) : TimePoint::max());
+  if (std::exchange(has_queue_change_, false) || has_calls) locator_->record_use(now);
+  // The calls that callbacks submit cause no handle_queue_change.
+  if (has_calls && now >= confirm_time_) {
+    confirm_time_ = now + kConfirmInterval;
+    confirm_commands();
   }
 }
 
 // The ticks of thousands of waiting shards would otherwise leave the thread no time for their answers.
 Duration ShardResolver::compute_tick_interval(TimePoint now) const {
   if (retained_calls_.get_delayed_count() > 0) return kTickInterval;
-  Duration interval = now - std::min(stall_time_, now);
+  Duration interval = std::max(now - std::min(stall_time_, now), (now - std::min(wait_time_, now)) / 4);
   for (const auto& [id, connection] : connections_) {
     if (!has_queue_change_ && connection.oldest_submit_time < now)
       interval = std::max(interval, (now - connection.oldest_submit_time) / 4);
   }
-  return std::clamp(interval, kTickInterval, kMaxTickInterval);
+  return std::clamp(locator_->get_budget().scale_tick_interval(interval), kTickInterval, kMaxTickInterval);
 }
 
+// Ages end at the receive horizon, because the answers may wait in the socket of a client that is behind.
 bool ShardResolver::detect_stall(TimePoint now) {
+  const TimePoint horizon = loop_.get_receive_horizon();
   bool has_open_connection = false;
   bool has_stalled_call = false;
   for (auto& [id, connection] : connections_) {
@@ -342,41 +423,59 @@ bool ShardResolver::detect_stall(TimePoint now) {
     const TimePoint submit_time = connection.core->find_exchange()->get_oldest_submit_time();
     // The calls of an overloaded primary are old too, but each tick finds another as the oldest.
     const TimePoint previous_time = std::exchange(connection.oldest_submit_time, submit_time);
-    const Duration min_age = get_min_stall_age(*connection.core, now);
-    has_stalled_call |=
-        submit_time <= now - min_age && (submit_time == previous_time || previous_time == TimePoint::max());
+    const Duration min_age = get_min_stall_age(*connection.core, horizon);
+    has_stalled_call |= submit_time <= horizon - min_age &&
+                        (submit_time == previous_time || previous_time == TimePoint::max());
     has_open_connection |= connection.state == ConnectionState::kOpen && connection.core->takes_new_calls();
   }
-  return has_stalled_call || retained_calls_.has_unresolved_calls() ||
-         (peer_.queued_count > 0 && !has_open_connection);
+  const bool awaits_connection = peer_.queued_count > 0 && !has_open_connection;
+  const bool is_waiting = awaits_connection || retained_calls_.has_unresolved_calls();
+  wait_time_ = is_waiting ? std::min(wait_time_, now - kTickInterval) : TimePoint::max();
+  return has_stalled_call || (is_waiting && is_wait_overdue(awaits_connection, horizon));
+}
+
+// Openings and resolutions take several round trips and a commit, which is no sign of a takeover.
+bool ShardResolver::is_wait_overdue(bool awaits_connection, TimePoint horizon) const {
+  if (stall_time_ != TimePoint::max() || !locator_->get_location()) return true;
+  const bool has_unanswered_request =
+      (awaits_connection && peer_.connection == nullptr) ||
+      has_primary_connection([horizon](ClientConnection* core) { return lacks_answer(*core, horizon); });
+  return wait_time_ <= horizon - (has_unanswered_request ? kUnansweredStallAge : kAnsweredWaitAge);
 }
 
 void ShardResolver::follow_new_primary(TimePoint now) {
   const ShardLocation& location = *locator_->get_location();
   const bool has_same_address = peer_.routes.get_route().address == location.primary;
   const bool is_first = connect_time_ == TimePoint::max();
+  const bool keeps_handshakes = has_same_address && stall_time_ == TimePoint::max();
   if (!has_same_address || is_first) peer_.routes.set_only_address(location.primary);
+  has_new_primary_ = false;
   connect_time_ = now;
   refusal_status_ = Status::kUnavailable;
   refusal_reason_.clear();
-  // The new primary gets a tick to answer before the replicas are asked again.
-  stall_time_ = TimePoint::max();
-  tick_time_ = now + kTickInterval;
+  stall_time_ = wait_time_ = TimePoint::max();
+  // The new primary may not serve yet. It gets a tick before the replicas are asked again.
+  if (!is_first) watch_time_ = now + kTickInterval;
+  set_tick_time(now + kTickInterval);
   for (auto& [id, connection] : connections_) {
     if (connection.state == ConnectionState::kEnded) {
       connection.request_time = now;
       ++connection.request_number;
-    } else if (!has_same_address || connection.epoch != location.epoch) {
+    } else if (!has_same_address) {
       connection.state = ConnectionState::kDeposed;
     }
   }
-  locator_->set_connecting(std::ranges::none_of(
+  set_connecting(std::ranges::none_of(
       connections_, [](const auto& entry) { return entry.second.state == ConnectionState::kOpen; }));
   for (ClientConnection* connection : std::vector(peer_.connections)) {
-    if (connection->find_exchange() != nullptr) continue;
+    if (keeps_handshakes || connection->find_exchange() != nullptr) continue;
     connection->start_retirement();
     get_pool().update_connection(*connection, now);
   }
+  end_connections(now);
+  // Most unresolved calls are repeated, so their connection opens during the resolution.
+  if (retained_calls_.has_unresolved_calls() && retained_calls_.get_min_deadline() != TimePoint::max())
+    get_pool().connect_peer(peer_, now);
 }
 
 void ShardResolver::end_connections(TimePoint now) {
@@ -408,13 +507,24 @@ void ShardResolver::send_requests(TimePoint now) {
       continue;
     if (now < connection.request_time) {
       schedule_step(connection.request_time);
-    } else if (connection.state == ConnectionState::kUnopened) {
-      open_connection(id, connection, now);
-    } else if (retained_calls_.has_unresolved_calls(id)) {
-      connection.withheld_call ? fetch_response(id, connection) : resolve_calls(id, connection);
-    } else {
-      release_connection(id, connection);
+      continue;
     }
+    try {
+      send_next_request(id, connection);
+    } catch (const std::exception&) {
+      connection.request_time = now;
+      throw;
+    }
+  }
+}
+
+void ShardResolver::send_next_request(std::uint64_t id, Connection& connection) {
+  if (connection.state == ConnectionState::kUnopened) {
+    open_connection(id, connection);
+  } else if (retained_calls_.has_unresolved_calls(id)) {
+    connection.withheld_call ? fetch_response(id, connection) : resolve_calls(id, connection);
+  } else {
+    release_connection(id, connection);
   }
 }
 
@@ -433,41 +543,55 @@ CallCallback ShardResolver::make_callback(std::uint64_t connection_id, Connectio
   };
 }
 
-// The call takes the connection's next sequence although admission is paused. If the connection returns it
+// The call takes the connection's next sequence even if admission is paused. If the connection returns it
 // untransmitted, the pin of its session keeps it off every other connection.
-void ShardResolver::open_connection(std::uint64_t connection_id, Connection& connection, TimePoint now) {
-  if (!connection.core->takes_new_calls() || (connection.request_number > 0 && peer_.queued_count == 0))
-    return;
+void ShardResolver::submit_request(ClientConnection& core, MethodId method, ByteView request,
+                                   CallCallback callback) {
+  const TimePoint now = loop_.get_time();
   const auto handle = loop_.open_session(
       name_, {.pin_incarnation = true, .service_name = service_name_, .connection_index = connection_index_},
       false);
   auto& session = static_cast<crpc::detail::ClientSession&>(*handle);
   session.pinned_incarnation = crpc::detail::kLostIncarnation;
+  ++loop_.get_context().statistics.calls_submitted;
+  core.find_exchange()->admit_new_call({session,
+                                        1,
+                                        now,
+                                        {.method = method, .request = request},
+                                        {.deadline = TimePoint::max(), .priority = Priority::kHigh},
+                                        callback});
+  get_pool().update_connection(core, now);
+}
+
+ClientConnection* ShardResolver::find_connection(ConnectionState state, ByteView request) const {
+  for (const auto& [id, connection] : connections_) {
+    if (connection.state != state) continue;
+    ClientConnection& core = *connection.core;
+    const bool has_room = state == ConnectionState::kOpen ? core.can_take_call() : core.takes_new_calls();
+    if (has_room && request.size() <= core.get_channel()->get_small_message_limit()) return &core;
+  }
+  return nullptr;
+}
+
+bool ShardResolver::is_opening_promptly() const {
+  return is_connecting_ && peer_.connection != nullptr && stall_time_ == TimePoint::max();
+}
+
+void ShardResolver::open_connection(std::uint64_t connection_id, Connection& connection) {
+  if (!connection.core->takes_new_calls() || (connection.request_number > 0 && peer_.queued_count == 0))
+    return;
   connection.proof.secret = crpc::detail::draw_random<ConnectionSecret>(loop_.get_context().entropy);
   RollbackWitness::ConnectionIds checked_ids;
   const Buffer request = encode_client_message(
       OpenRequest{connection.proof.secret,
                   static_cast<std::uint32_t>(loop_.get_context().options.limits.max_message_bytes),
-                  locator_->get_expected_cluster_id(), locator_->list_claims(checked_ids)});
+                  locator_->get_expected_cluster_id(), list_claims(checked_ids)});
   CallCallback callback =
       make_callback(connection_id, connection,
                     [this, connection_id, checked_ids](Connection& opened, const CallResult& result) {
                       handle_open_result(connection_id, opened, result, checked_ids);
                     });
-  ++loop_.get_context().statistics.calls_submitted;
-  try {
-    connection.core->find_exchange()->admit_new_call(
-        {session,
-         1,
-         now,
-         {.method = kOpenConnectionMethod, .request = request.get_view()},
-         {.deadline = TimePoint::max(), .priority = Priority::kHigh},
-         callback});
-  } catch (const std::bad_alloc&) {
-    connection.request_time = now;
-    throw;
-  }
-  get_pool().update_connection(*connection.core, now);
+  submit_request(*connection.core, kOpenConnectionMethod, request.get_view(), std::move(callback));
 }
 
 void ShardResolver::handle_open_result(std::uint64_t connection_id, Connection& connection,
@@ -488,12 +612,12 @@ void ShardResolver::handle_open_result(std::uint64_t connection_id, Connection& 
     connection.core->find_exchange()->set_success_tracker(
         witness_.add_connection(connection_id, connection.proof, *response, checked_ids));
     connection.state = ConnectionState::kOpen;
-    locator_->record_contact(loop_.get_time());
-    tick_time_ = std::min(tick_time_, loop_.get_time() + kTickInterval);
+    set_tick_time(std::min(tick_time_, loop_.get_time() + kTickInterval));
     connection.replicated_methods = response->replicated_methods;
     connection.core->find_exchange()->set_admission_paused(false);
+    set_connecting(false);
     refusal_reason_.clear();
-    return;
+    return locator_->record_opening(*response);
   }
   connection.request_time = record_failure(loop_.get_time());
   if (result.execution != Execution::kNotExecuted) {
@@ -519,6 +643,12 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
       connection,
       retained_calls_.list_unresolved_calls(connection_id, compute_max_resolved_calls(max_bytes)));
   const Buffer bytes = encode_client_message(request);
+  // A short request shares the datagram and the entry of the opening. Any earlier, the new primary would
+  // usually refuse it, and no call could be repeated yet.
+  const bool joins_opening = is_opening_promptly() && bytes.size() <= crpc::detail::kMaxSmallMessageBytes;
+  if (joins_opening && peer_.connection->is_awaiting_answer()) return;
+  ClientConnection* const core =
+      joins_opening ? find_connection(ConnectionState::kUnopened, bytes.get_view()) : nullptr;
   auto apply_outcomes = [this, connection_id, calls = std::move(request.calls)](Connection& ended,
                                                                                 const CallResult& result) {
     const TimePoint now = loop_.get_time();
@@ -545,9 +675,11 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
           now);
     }
   };
-  locator_->get_primary_session().call(kResolveCallsMethod, bytes,
-                                       {.timeout = kResolveTimeout, .priority = Priority::kHigh},
-                                       make_callback(connection_id, connection, std::move(apply_outcomes)));
+  CallCallback callback = make_callback(connection_id, connection, std::move(apply_outcomes));
+  if (core != nullptr)
+    return submit_request(*core, kResolveCallsMethod, bytes.get_view(), std::move(callback));
+  open_primary_session().call(kResolveCallsMethod, bytes,
+                              {.timeout = kResolveTimeout, .priority = Priority::kHigh}, std::move(callback));
 }
 
 // After a failure, the next request is a resolution again: another primary may lack the method.
@@ -562,24 +694,59 @@ void ShardResolver::fetch_response(std::uint64_t connection_id, Connection& conn
     retained_calls_.resolve_call(connection_id, call.sequence, {.payload = result.response()}, now);
   };
   const Buffer request = encode_client_message(make_resolve_request(connection, {call}));
-  locator_->get_primary_session().call(kFetchResponseMethod, request,
-                                       {.timeout = kResolveTimeout, .priority = Priority::kHigh},
-                                       make_callback(connection_id, connection, apply_response));
+  open_primary_session().call(kFetchResponseMethod, request,
+                              {.timeout = kResolveTimeout, .priority = Priority::kHigh},
+                              make_callback(connection_id, connection, apply_response));
 }
 
 void ShardResolver::release_connection(std::uint64_t connection_id, Connection& connection) {
   // The release removes the evidence against a shorter history, so the claims are checked first.
   RollbackWitness::ConnectionIds checked_ids;
-  const Buffer request = encode_client_message(ReleaseRequest{
-      connection.proof, locator_->list_claims(checked_ids), locator_->get_expected_cluster_id()});
+  const Buffer request = encode_client_message(
+      ReleaseRequest{connection.proof, list_claims(checked_ids), locator_->get_expected_cluster_id()});
+  ClientConnection* const core = find_connection(ConnectionState::kOpen, request.get_view());
+  // It then leaves with the first calls of the next connection, whose opening causes another step.
+  if (core == nullptr && is_opening_promptly()) return;
   const auto handle_result = [this, checked_ids](Connection& ended, const CallResult& result) {
     if (const auto response = decode_client_message<ReleaseResponse>(result.response()))
       witness_.apply_verdicts(checked_ids, response->findings);
     if (result.is_ok()) ended.epoch = 0;
     ended.request_time = loop_.get_time() + kMaxAttemptBackoff;
   };
-  locator_->get_primary_session().call(kReleaseConnectionMethod, request, {},
-                                       make_callback(connection_id, connection, handle_result));
+  if (core != nullptr) {
+    return submit_request(*core, kReleaseConnectionMethod, request.get_view(),
+                          make_callback(connection_id, connection, handle_result));
+  }
+  open_primary_session().call(kReleaseConnectionMethod, request, {},
+                              make_callback(connection_id, connection, handle_result));
+}
+
+std::vector<CommitClaim> ShardResolver::list_claims(RollbackWitness::ConnectionIds& connection_ids) const {
+  return witness_.list_claims(loop_.get_context().options.limits.max_message_bytes, connection_ids);
+}
+
+void ShardResolver::confirm_commands() {
+  if (witness_.take_unconfirmed_successes()) ++confirmation_number_;
+  if (confirmed_number_ == confirmation_number_ || is_shut_down_ || peer_.get_session_count() == 0) return;
+  try {
+    RollbackWitness::ConnectionIds connection_ids;
+    const Buffer request = encode_client_message(
+        ReleaseRequest{{}, list_claims(connection_ids), locator_->get_expected_cluster_id()});
+    const auto apply_progress = [weak_self = weak_from_this(), connection_ids,
+                                 number = confirmation_number_](const CallResult& result) {
+      const auto self = weak_self.lock();
+      const auto response = decode_client_message<ReleaseResponse>(result.response());
+      if (!self || !result.is_ok()) return;
+      self->confirmed_number_ = number;
+      if (response) self->witness_.apply_progress(connection_ids, response->findings);
+    };
+    if (ClientConnection* const core = find_connection(ConnectionState::kOpen, request.get_view())) {
+      submit_request(*core, kReleaseConnectionMethod, request.get_view(), apply_progress);
+    } else {
+      open_primary_session().call(kReleaseConnectionMethod, request, {}, apply_progress);
+    }
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next interval repeats it.
+  }
 }
 
 }  // namespace crpc::replication::detail

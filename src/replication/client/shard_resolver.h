@@ -6,6 +6,7 @@
 
 #include "endpoint/event_loop.h"
 #include "replication/client/retained_calls.h"
+#include "replication/client/rollback_witness.h"
 #include "replication/client/shard_locator.h"
 
 namespace crpc::replication::detail {
@@ -18,6 +19,7 @@ using crpc::detail::ClientConnection;
 /// The core's notifications and the callbacks of its own calls only record facts. run_step acts on them, from
 /// a timer that runs only while the shard has calls.
 class ShardResolver final : public crpc::detail::CallResolver,
+                            public ShardLocator::Listener,
                             public std::enable_shared_from_this<ShardResolver> {
  public:
   /// Returns the name with which a session reaches the primary of a shard through a resolver.
@@ -26,6 +28,7 @@ class ShardResolver final : public crpc::detail::CallResolver,
 
   ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::ClientSession& session, ServerName name,
                 const std::shared_ptr<const ShardDirectory>& directory, std::uint32_t shard_index);
+  ~ShardResolver() override { set_connecting(false); }
 
   bool handle_queue_change(TimePoint now) override;
   void handle_connection_change(ClientConnection& connection, TimePoint now) override;
@@ -37,6 +40,13 @@ class ShardResolver final : public crpc::detail::CallResolver,
   void take_unresolved_call(std::uint64_t connection_id, DetachedCall& call) override;
   void abandon_calls(const CallSelector& select_call, TimePoint now) override;
   void fail_calls(const CallError& error, TimePoint now) override;
+
+  void handle_new_primary() override;
+  void set_refusal_reason(Status status, std::string reason) override;
+  bool is_primary_silent() const override;
+  bool is_cut_off() const override;
+  /// The client does not follow the primary of an earlier epoch. If that commits, the shard was rolled back.
+  void handle_serving_location(const ShardLocation& location) override;
 
  private:
   enum class ConnectionState : std::uint8_t {
@@ -68,8 +78,14 @@ class ShardResolver final : public crpc::detail::CallResolver,
   };
 
   crpc::detail::ConnectionPool& get_pool() const { return loop_.get_client().get_connections(); }
+  /// True if `predicate` holds for a connection to the primary that has calls or resolutions of this peer.
+  template <class Predicate>
+  bool has_primary_connection(Predicate predicate) const;
   void schedule_step(TimePoint time);
   void start_ticks(TimePoint now);
+  void set_tick_time(TimePoint time);
+  /// See ShardLocator::add_connecting_listeners.
+  void set_connecting(bool is_connecting);
   void run_step();
   void advance_calls(TimePoint now);
   /// Tells the ClusterView when the open connections were last acknowledged.
@@ -77,25 +93,39 @@ class ShardResolver final : public crpc::detail::CallResolver,
   void run_tick(TimePoint now);
   Duration compute_tick_interval(TimePoint now) const;
   bool detect_stall(TimePoint now);
-  TimePoint draw_refresh_time(TimePoint now) const;
+  /// Requires that calls wait for a resolution or for an open connection.
+  bool is_wait_overdue(bool awaits_connection, TimePoint horizon) const;
+  /// Starts or ends this listener's stall at the locator.
+  void report_stall(TimePoint now);
   void follow_new_primary(TimePoint now);
   /// Ends the connections in kRefusing and kDeposed.
   void end_connections(TimePoint now);
   void send_requests(TimePoint now);
-  void open_connection(std::uint64_t connection_id, Connection& connection, TimePoint now);
+  void send_next_request(std::uint64_t id, Connection& connection);
+  /// Adds a request to the next datagram of `core`. It goes to no other connection.
+  void submit_request(ClientConnection& core, MethodId method, ByteView request, CallCallback callback);
+  /// Returns a connection in `state` on which `request` would be a small call and leave now, or null.
+  ClientConnection* find_connection(ConnectionState state, ByteView request) const;
+  /// True if a new connection is on its way, and has met no error or delay.
+  bool is_opening_promptly() const;
+  void open_connection(std::uint64_t connection_id, Connection& connection);
   void handle_open_result(std::uint64_t connection_id, Connection& connection, const CallResult& result,
                           const RollbackWitness::ConnectionIds& checked_ids);
   void resolve_calls(std::uint64_t connection_id, Connection& connection);
   void fetch_response(std::uint64_t connection_id, Connection& connection);
   ResolveRequest make_resolve_request(const Connection& connection, std::vector<UnresolvedCall> calls) const;
   void release_connection(std::uint64_t connection_id, Connection& connection);
+  /// See RollbackWitness::list_claims.
+  std::vector<CommitClaim> list_claims(RollbackWitness::ConnectionIds& connection_ids) const;
+  /// Asks the primary how far the connections' commands are committed.
+  void confirm_commands();
+  Session open_primary_session() { return locator_->open_replica_session(locator_->get_location()->primary); }
   /// Returns a callback that passes the result to `handler` if the resolver still has the connection.
   template <class Handler>
   CallCallback make_callback(std::uint64_t connection_id, Connection& connection, Handler handler);
 
   /// Starts or continues a stall. Returns the time of the next attempt, which backs off as the stall lasts.
   TimePoint record_failure(TimePoint now);
-  void set_refusal_reason(Status status, std::string reason);
 
   crpc::detail::EventLoop& loop_;
   /// It owns this object, and lives while run_step runs.
@@ -105,6 +135,7 @@ class ShardResolver final : public crpc::detail::CallResolver,
   const std::string service_name_;
   RollbackWitness witness_;
   const std::shared_ptr<ShardLocator> locator_;
+  ControlBudget::Share tick_share_;
   RetainedCalls retained_calls_;
   /// By ClientConnection::get_id.
   std::map<std::uint64_t, Connection> connections_;
@@ -116,7 +147,18 @@ class ShardResolver final : public crpc::detail::CallResolver,
   TimePoint stall_time_ = TimePoint::max();
   /// The peer opens no connection before this time.
   TimePoint connect_time_ = TimePoint::max();
-  TimePoint refresh_time_;
+  /// Since when calls have waited for a resolution or for an open connection, or TimePoint::max().
+  TimePoint wait_time_ = TimePoint::max();
+  /// The locator learns of no stall before this time.
+  TimePoint watch_time_;
+  /// The earliest for the next confirm_commands, and for the next request of handle_serving_location.
+  TimePoint confirm_time_;
+  TimePoint claim_time_;
+  /// The first counts the intervals with unconfirmed successes. The second is its value at the latest request
+  /// that has succeeded.
+  std::uint32_t confirmation_number_ = 0;
+  std::uint32_t confirmed_number_ = 0;
+  bool is_connecting_ = false;
   /// Since the latest tick.
   bool has_queue_change_ = false;
   bool has_new_primary_ = false;

@@ -439,6 +439,9 @@ void CallQueue::bind_connection(ServerCall& call) {
     response_bytes += sizeof(MethodId);
     if (response_bytes <= current_call_->max_response_bytes) commands.push_back(id);
   }
+  if (ShardLocation location = context_.serving.get_location(); location.epoch == response.epoch)
+    response.locations.emplace().push_back(std::move(location));
+  if (encode_client_message(response).size() > current_call_->max_response_bytes) response.locations.reset();
   call.respond(encode_client_message(response));
 }
 

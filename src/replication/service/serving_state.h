@@ -32,6 +32,15 @@ class ServingState {
     const std::scoped_lock lock(mutex_);
     history_ = history;
   }
+  /// That of the latest record that the replica has read. Its epoch is 0 before the first.
+  ShardLocation get_location() const {
+    const std::scoped_lock lock(mutex_);
+    return location_;
+  }
+  void set_location(ShardLocation location) {
+    const std::scoped_lock lock(mutex_);
+    location_ = std::move(location);
+  }
 
   /// How long the log thread needs for the calls that it has not applied, or zero if that is negligible.
   Duration get_backlog() const { return backlog_.load(std::memory_order_relaxed); }
@@ -121,6 +130,7 @@ class ServingState {
   alignas(64) std::atomic<std::uint64_t> active_connection_count_{0};
   mutable std::mutex mutex_;
   History history_;
+  ShardLocation location_;
   std::string shard_problem_;
   std::string refusal_reason_ = "the replica is starting";
 };

@@ -28,7 +28,7 @@ ShardLocation make_location(const ShardRecord& record) {
 
 ShardMapService::ShardMapService(std::string service, std::vector<ShardRecord> records,
                                  const ShardRecord& own_record, const Consensus& consensus,
-                                 const ServingState& serving, ConfigurationStore& store, Endpoint& endpoint,
+                                 ServingState& serving, ConfigurationStore& store, Endpoint& endpoint,
                                  std::shared_ptr<LogMailbox> mailbox)
     : service_(std::move(service)),
       records_(std::move(records)),
@@ -74,8 +74,9 @@ void ShardMapService::handle_request(ServerCall call, const ReplicatedState* sta
         has_claims ? inspect_claims(*state, *request->claims) : std::vector<ClaimFinding>());
   }
   const std::uint64_t id = ++request_count_;
-  waiting_requests_.emplace(
-      id, WaitingRequest{std::move(call), request->known_epoch, request->is_primary_silent});
+  const std::uint32_t silent_count =
+      request->is_primary_silent ? std::max(request->silent_connection_count.value_or(0), 1U) : 0;
+  waiting_requests_.emplace(id, WaitingRequest{std::move(call), request->known_epoch, silent_count});
   endpoint_.schedule_task(
       std::min<Duration>(std::chrono::milliseconds(request->max_wait_ms), kMaxShardMapWait), [this, id] {
         if (auto node = waiting_requests_.extract(id))
@@ -84,8 +85,12 @@ void ShardMapService::handle_request(ServerCall call, const ReplicatedState* sta
 }
 
 void ShardMapService::poll() {
-  if (waiting_requests_.empty()) return;
   const ShardRecord* record = consensus_.get_record();
+  if (record != nullptr && published_version_ != std::pair(record->epoch, record->revision)) {
+    serving_.set_location(make_location(*record));
+    published_version_ = {record->epoch, record->revision};
+  }
+  if (waiting_requests_.empty()) return;
   const Epoch epoch =
       std::max(record != nullptr ? record->epoch : 0, consensus_.get_primary() ? consensus_.get_epoch() : 0);
   if (std::exchange(announced_epoch_, epoch) == epoch) return;
@@ -97,8 +102,9 @@ void ShardMapService::poll() {
 }
 
 std::uint64_t ShardMapService::count_cut_off_clients() const {
-  return std::ranges::count_if(waiting_requests_,
-                               [](const auto& entry) { return entry.second.is_primary_silent; });
+  std::uint64_t count = 0;
+  for (const auto& entry : waiting_requests_) count += entry.second.silent_connection_count;
+  return count;
 }
 
 void ShardMapService::stop_waiting() {

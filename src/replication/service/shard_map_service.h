@@ -15,16 +15,17 @@ class ShardMapService {
  public:
   /// `records` are those of all shards. The references outlive this object.
   ShardMapService(std::string service, std::vector<ShardRecord> records, const ShardRecord& own_record,
-                  const Consensus& consensus, const ServingState& serving, ConfigurationStore& store,
+                  const Consensus& consensus, ServingState& serving, ConfigurationStore& store,
                   Endpoint& endpoint, std::shared_ptr<LogMailbox> mailbox);
 
   /// The handler of kGetShardMapMethod. `state` is null while a snapshot job has it.
   void handle_request(ServerCall call, const ReplicatedState* state);
-  /// Answers the requests that waited for a higher epoch. Call it on each turn.
+  /// Publishes the shard's location, and answers the requests that waited for a higher epoch. Call it on each
+  /// turn.
   void poll();
   /// Answers all requests, now and later, without a wait.
   void stop_waiting();
-  /// Counts the waiting requests of clients to which the primary is silent.
+  /// Counts the connections to which the primary is silent, as the waiting requests state them.
   std::uint64_t count_cut_off_clients() const;
 
  private:
@@ -37,14 +38,14 @@ class ShardMapService {
   struct WaitingRequest {
     ServerCall call;
     Epoch known_epoch;
-    bool is_primary_silent;
+    std::uint32_t silent_connection_count;
   };
 
   const std::string service_;
   std::vector<ShardRecord> records_;
   const ShardRecord initial_record_;
   const Consensus& consensus_;
-  const ServingState& serving_;
+  ServingState& serving_;
   ConfigurationStore& store_;
   Endpoint& endpoint_;
   const std::shared_ptr<LogMailbox> mailbox_;
@@ -52,6 +53,8 @@ class ShardMapService {
   TimePoint next_refresh_time_;
   /// That of get_own_location at the last poll.
   Epoch announced_epoch_ = 0;
+  /// The epoch and revision of the record at the latest ServingState::set_location.
+  std::pair<Epoch, std::uint64_t> published_version_;
   std::map<std::uint64_t, WaitingRequest> waiting_requests_;
   std::uint64_t request_count_ = 0;
   bool may_wait_ = true;

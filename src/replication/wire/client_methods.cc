@@ -15,7 +15,7 @@ static auto tie_fields(FieldOrder, ClaimFinding& value) {
 }
 static auto tie_fields(FieldOrder, ShardMapRequest& value) {
   return std::tie(value.service, value.shard_index, value.known_epoch, value.max_wait_ms,
-                  value.is_primary_silent, value.cluster_id, value.claims);
+                  value.is_primary_silent, value.cluster_id, value.claims, value.silent_connection_count);
 }
 static auto tie_fields(FieldOrder, ShardLocation& value) {
   return std::tie(value.shard_index, value.epoch, value.revision, value.primary, value.replicas);
@@ -32,7 +32,7 @@ static auto tie_fields(FieldOrder, OpenRequest& value) {
 }
 static auto tie_fields(FieldOrder, OpenResponse& value) {
   return std::tie(value.handle, value.epoch, value.replicated_methods, value.cluster_id, value.findings,
-                  value.command_methods);
+                  value.command_methods, value.locations);
 }
 static auto tie_fields(FieldOrder, ReleaseRequest& value) {
   return std::tie(value.connection, value.claims, value.cluster_id);
@@ -66,6 +66,10 @@ bool is_valid_message(const ResolveResponse& response) {
     return outcome.execution <= Execution::kUnknown &&
            (outcome.status != Status::kOk || outcome.execution == Execution::kExecuted);
   });
+}
+bool is_valid_message(const OpenResponse& response) {
+  return !response.locations ||
+         std::ranges::all_of(*response.locations, [](const auto& shard) { return shard.primary.port != 0; });
 }
 bool is_valid_message(const ShardMap& map) {
   if (map.identity && map.identity->cluster_ids.size() != map.shards.size()) return false;

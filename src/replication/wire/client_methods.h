@@ -80,12 +80,14 @@ struct ShardMapRequest {
   /// `max_wait_ms`. Any other answers at once, from the records that it last read.
   std::uint64_t known_epoch = 0;
   std::uint32_t max_wait_ms = 0;
-  /// The client has calls for the primary of `known_epoch`, which acknowledges no datagram.
+  /// The client has calls for the primary of `known_epoch`, which has answered no datagram for 100 ms.
   bool is_primary_silent = false;
   /// Unless it is 0, a replica of another cluster answers at once, and does not count the client as cut off.
   TailField<std::uint64_t> cluster_id{};
   /// Only a request that does not wait gets findings, and only from a replica of shard `shard_index`.
   TailField<std::vector<CommitClaim>> claims{};
+  /// For how many of the client's connections `is_primary_silent` is true. Without it, one.
+  TailField<std::uint32_t> silent_connection_count{};
 };
 
 struct ShardLocation {
@@ -144,6 +146,8 @@ struct OpenResponse {
   TailField<std::vector<ClaimFinding>> findings{};
   /// Those of `replicated_methods` whose every success is that of a committed command, as many as fit.
   TailField<std::vector<MethodId>> command_methods{};
+  /// That of the primary's record, unless it does not fit. Its cluster id is `cluster_id`.
+  TailField<std::vector<ShardLocation>> locations{};
 };
 
 struct ReleaseRequest {

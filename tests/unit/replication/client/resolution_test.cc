@@ -235,8 +235,12 @@ TEST_F(ShardedResolutionTest, ResolvedOutcomesAreReleased) {
   expect_success(call);
   simulation_.run_for(100ms);
   const ReplicaStatistics statistics = get_machines().find_primary()->find_replica()->get_statistics();
-  EXPECT_EQ(statistics.connections, 0U);
+  EXPECT_EQ(statistics.connections, 1U);
   EXPECT_EQ(statistics.completion_record_bytes, 0U);
+  // That connection is the new one, which opened during the resolution.
+  expect_success(submit_command(session_));
+  simulation_.run_for(100ms);
+  EXPECT_EQ(get_machines().find_primary()->find_replica()->get_statistics().connections, 1U);
 }
 
 TEST_F(ShardedResolutionTest, RetryingSessionAroundShardGivesTheSameResult) {

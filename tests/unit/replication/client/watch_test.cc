@@ -9,6 +9,22 @@ class WatchTest : public ShardedTest {
  protected:
   /// Includes the library's own calls.
   std::uint64_t count_submitted_calls() { return client_.get_endpoint().get_statistics().calls_submitted; }
+
+  std::vector<Session> connect_sessions(std::uint32_t connection_count) {
+    std::vector<Session> sessions;
+    for (std::uint32_t index = 0; index < connection_count; ++index) {
+      sessions.push_back(open_session({.session = {.connection_index = index}}).get_shard(0));
+      expect_success(submit_command(sessions.back()));
+    }
+    return sessions;
+  }
+  /// Makes a call every 100 ms, until the connections to the backups are open.
+  void connect_backups(const Session& session) {
+    for (int count = 0; count < 10; ++count) {
+      expect_success(submit_command(session));
+      simulation_.run_for(100ms);
+    }
+  }
 };
 
 TEST_F(WatchTest, SparseCallsToSlowPrimaryCauseNoWatch) {
@@ -16,7 +32,6 @@ TEST_F(WatchTest, SparseCallsToSlowPrimaryCauseNoWatch) {
   simulation_.set_default_link({.latency = 8ms});
   start_cluster({.replica = {.election_timeout = 500ms}});
   const Session session = connect_shard();
-  // The next refresh of the addresses follows the first by at least 2.5 s.
   simulation_.run_for(1s);
   expect_success(submit_command(session));
   const std::uint64_t earlier_count = count_submitted_calls();
@@ -61,6 +76,90 @@ TEST_F(WatchTest, SearchForUnreachableShardBacksOff) {
   EXPECT_LE(count_submitted_calls() - earlier_count, 100U);
   simulation_.heal_partitions();
   expect_success(call);
+}
+
+TEST_F(WatchTest, ConnectionsToOneShardShareAWatch) {
+  start_cluster({.replica = {.election_timeout = 500ms}});
+  const std::vector<Session> sessions = connect_sessions(50);
+  Node& primary = get_primary();
+  primary.pause();
+  const std::uint64_t earlier_count = count_submitted_calls();
+  for (const Session& session : sessions) submit_command(session);
+  simulation_.run_for(150ms);
+  EXPECT_EQ(count_submitted_calls() - earlier_count, sessions.size() + kReplicaCount - 1);
+  primary.resume();
+  for (const TrackedCall& call : calls_) expect_success(call);
+}
+
+TEST_F(WatchTest, IdleConnectionFollowsThePrimaryThatAnotherHasFound) {
+  start_cluster();
+  const std::vector<Session> sessions = connect_sessions(2);
+  get_primary().crash();
+  expect_success(submit_command(sessions[0]));
+  simulation_.run_for(100ms);
+  const TimePoint start_time = simulation_.get_time();
+  expect_success(submit_command(sessions[1]));
+  EXPECT_LT((simulation_.get_time() - start_time) / 1ms, 5);
+}
+
+TEST_F(WatchTest, StalledShardsShareOneRateOfRequests) {
+  constexpr std::uint32_t kShardCount = 75;
+  start_cluster({.replica = {.election_timeout = 5s}, .shard_count = kShardCount});
+  const ShardedSession shards = open_session();
+  for (std::uint32_t index = 0; index < kShardCount; ++index) submit_command(shards.get_shard(index));
+  for (const TrackedCall& call : calls_) expect_success(call);
+  for (std::uint32_t index = 0; index < kShardCount; ++index) {
+    get_machines().get_machine(index, 0).get_node().pause();
+    submit_command(shards.get_shard(index), {.timeout = 10s});
+  }
+  simulation_.run_for(500ms);
+  const std::uint64_t earlier_count = count_submitted_calls();
+  simulation_.run_for(1200ms);
+  EXPECT_LE(count_submitted_calls() - earlier_count, 450U);
+}
+
+TEST_F(WatchTest, ClientThatIsBehindDoesNotWatchAnsweringPrimaries) {
+  constexpr std::uint32_t kShardCount = 12;
+  start_cluster({.shard_count = kShardCount});
+  Node& client = simulation_.add_client({.hardware = {.cpu_per_datagram = 5ms}});
+  const ShardedSession shards(client.get_endpoint(), get_machines().get_seeds(), kBankService);
+  const Statistics& statistics = client.get_endpoint().get_statistics();
+  const std::uint64_t earlier_count = statistics.calls_submitted;
+  for (std::uint32_t index = 0; index < kShardCount; ++index) submit_command(shards.get_shard(index));
+  for (const TrackedCall& call : calls_) expect_success(call);
+  EXPECT_EQ(statistics.calls_submitted - earlier_count, 2 * kShardCount);
+}
+
+TEST_F(WatchTest, RareCallsNeedFewOtherDatagrams) {
+  constexpr std::size_t kCallCount = 80;
+  start_cluster();
+  const Session session = connect_shard();
+  connect_backups(session);
+  const Statistics& statistics = client_.get_endpoint().get_statistics();
+  const std::uint64_t earlier_count = statistics.call_datagrams_sent;
+  for (std::size_t count = 0; count < kCallCount; ++count) {
+    simulation_.schedule_task(750ms, [&] { submit_command(session); });
+    simulation_.run_for(750ms);
+  }
+  simulation_.run_for(10ms);
+  for (const TrackedCall& call : calls_) expect_success(call);
+  // Each backup's connection is renewed twice in this minute.
+  EXPECT_EQ(statistics.call_datagrams_sent - earlier_count, kCallCount + 4);
+}
+
+TEST_F(WatchTest, TakeoverOnASlowPathNeedsOneWatchAndNoDatagramForTheRelease) {
+  simulation_.set_default_link({.latency = 4ms});
+  start_cluster({.replica = {.election_timeout = 100ms}});
+  const Session session = connect_shard();
+  connect_backups(session);
+  get_primary().crash();
+  const std::uint64_t earlier_count = count_submitted_calls();
+  expect_success(submit_command(session));
+  const std::uint64_t datagram_count = client_.get_endpoint().get_statistics().call_datagrams_sent;
+  simulation_.run_for(500ms);
+  EXPECT_EQ(client_.get_endpoint().get_statistics().call_datagrams_sent, datagram_count);
+  // The command, a watch at each backup, the resolution, the opening and the release.
+  EXPECT_EQ(count_submitted_calls() - earlier_count, 6U);
 }
 
 }  // namespace
