@@ -46,6 +46,16 @@ its timeout counts with 30 us instead of 3, and the last 2,048 calls of such a b
 **Cost.** An outage of over half of the timeout can now fail that one call from 33,000 calls/s on, instead of from 330,000.
 The half spares takeovers and short restarts.
 
-**Both expected failures stay.** Callbacks of 50 us are still late, by about 100 ms for 5,000. And the lost call cannot be
+**Both expected failures stayed.** Callbacks of 50 us were still late, by about 100 ms for 5,000. And the lost call cannot be
 avoided: until one callback has run, a backlog with fast callbacks, of which none may fail early, looks exactly like one with
 slow callbacks, of which most must. Sampling every stalled backlog would remove the guess, and would lose a call at any rate.
+
+## The sample comes at half of the timeout
+
+The sample was taken as late as the guess of 30 us allowed, which is too late for any higher cost. But a backlog that the guess finds too large loses that call anyway, unless its server returns. So the sample is now taken
+as soon as its calls have spent half of their timeout, and its result lasts until their deadline. 5,000 callbacks of 50 us went from 104 ms late to under 5 ms. That holds for any cost, while the callbacks need at most a third of the timeout.
+
+**Cost.** If such a backlog's server returns in the second half of the timeout, one call has failed that used to succeed. A steady rate below 33,000 calls/s still gives no sample, and neither does a backlog of up to 2,048 calls.
+
+**`EachOfManyQueuedCallsTimesOutAtItsDeadline` cannot pass beside `FirstBurstMeasuresItsCallbacksInTime`.** Until its first callback, the endpoint sees the same in both: a large backlog for a silent server. The second needs
+a failure at least 75 ms before the deadline, and the first allows none. Only a declared cost per callback could tell them apart. Promise 2 allows an early failure and forbids a late one, so the sample stays.

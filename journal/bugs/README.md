@@ -181,7 +181,8 @@ have since been replaced. The README lists [those that are open](../../README.md
 
 ## Memory and queues
 
-- [Open: a backlog moves to another server in one poll](backlog-moves-in-one-poll.md)
+- [A backlog moved to another server in one poll](backlog-moves-in-one-poll.md)
+- [Cancellations kept a client thread overloaded](cancellation-scans-the-queue.md)
 - [A cancellation in a callback left answers on the server](cancellation-hides-watermark.md)
 - [A failed allocation aborted the server or the client](allocation-failure.md)
 - [A call that could not be allocated never got `closed`](allocation-refusal-after-close.md)

@@ -113,11 +113,7 @@ std::shared_ptr<SessionBackend> EndpointSession::follow_redirect(const Address& 
                                                                  const AttemptStart& attempt_start) {
   EventLoop* const loop = get_loop();
   if (loop == nullptr || is_pinned || is_closed || peer->resolver) return nullptr;
-  if (!redirected_session_) {
-    redirected_session_ = loop->open_session(peer->routes.get_name(), options, true);
-    // A retrying session returns the ids of both.
-    static_cast<EndpointSession&>(*redirected_session_).last_call_id = last_call_id + Call::kIdModulus / 2;
-  }
+  if (!redirected_session_) redirected_session_ = loop->open_session(peer->routes.get_name(), options, true);
   loop->get_client().get_connections().apply_redirect(
       *static_cast<EndpointSession&>(*redirected_session_).peer, address, attempt_start, loop->get_time());
   return redirected_session_;

@@ -238,20 +238,23 @@ void AddressBalancer::move_queued_calls(const Member& source, TimePoint now) {
                                   source.session->usage.slot_count >= source.session->slot_limit &&
                                   target.usage.slot_count + target.queued_count < target.slot_limit;
       if (choice.rank >= source_rank && !is_target_free) return;
-      if (target.queued_count >= target.options.max_queued_calls) return;
+      if (target.queued_count >= target.options.max_queued_calls || !queues_.try_count_visit()) return;
       queues_.move_queued_call(call, target);
       connections_.schedule_peer(*target.peer, now);
     }
   }
 }
 
-void AddressBalancer::handle_unavailable_server(const ClientSession& session) {
+void AddressBalancer::move_queued_calls(const ClientSession& session) {
+  const auto member = std::ranges::find(members_, &session, &Member::session);
+  if (member != members_.end()) move_queued_calls(*member, context_.clock->get_recent_time());
+}
+
+void AddressBalancer::mark_unavailable(const ClientSession& session) {
   const auto member = std::ranges::find(members_, &session, &Member::session);
   if (member == members_.end()) return;
-  const TimePoint now = context_.clock->get_recent_time();
   // It outlasts the interval between handshakes, so that no call waits for the next refusal.
-  member->unavailable_until = now + 2 * context_.options.tuning.failure_timeout;
-  move_queued_calls(*member, now);
+  member->unavailable_until = context_.clock->get_recent_time() + 2 * context_.options.tuning.failure_timeout;
 }
 
 bool AddressBalancer::check_members(TimePoint now) {

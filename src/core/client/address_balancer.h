@@ -36,8 +36,10 @@ class AddressBalancer : public std::enable_shared_from_this<AddressBalancer> {
   /// Moves queued calls to better addresses, and connects to every address. Returns true while a member
   /// has calls that may move, and thus needs another check after kCheckInterval.
   bool check_members(TimePoint now);
-  /// The server of `session` is down or has refused a handshake. Moves its queued calls, if possible.
-  void handle_unavailable_server(const ClientSession& session);
+  /// The server of `session` is down or has refused a handshake.
+  void mark_unavailable(const ClientSession& session);
+  /// Moves the queued calls of `session` to better addresses, as far as CallQueues::try_count_visit allows.
+  void move_queued_calls(const ClientSession& session);
   /// Lets only one member take slots on each server, and only those that the others do not hold there. The
   /// others are *redundant*. Call it whenever the server of a member has changed.
   void assign_servers(TimePoint now);

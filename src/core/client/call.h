@@ -247,6 +247,7 @@ struct Transfer {
 struct QueueTag;
 struct MethodTag;
 struct DeadlineTag;
+struct IdTag;
 struct SequenceTag;
 
 template <class Tag>
@@ -260,9 +261,12 @@ struct DetachedCall : Call,
                       ListHook<QueueTag>,
                       ListHook<MethodTag>,
                       ListHook<DeadlineTag>,
+                      ListHook<IdTag>,
                       SetHook<DeadlineTag>,
                       SetHook<SequenceTag> {
   explicit DetachedCall(Call&& call) : Call(std::move(call)) { is_in_block = false; }
+  [[gnu::always_inline]] DetachedCall(const NewCall& call, CallExtras* call_extras)
+      : Call(call, call_extras) {}
 
   /// True while the call waits for a handler that has deferred it.
   bool is_deferred() const {

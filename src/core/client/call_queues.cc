@@ -13,6 +13,14 @@ std::uint32_t count_trailing_bytes(std::size_t request_bytes) {
   return request_bytes <= kMaxSmallMessageBytes ? static_cast<std::uint32_t>(request_bytes) : 0;
 }
 
+/// Makes `call` independent of the bytes that its `request` points to. Its block has room for a small one.
+[[gnu::always_inline]] inline void store_request(DetachedCall& call) {
+  call.trailing_bytes = count_trailing_bytes(call.request_bytes);
+  auto* trailing = reinterpret_cast<std::byte*>(&call + 1);
+  copy_bytes(trailing, call.get_request().first(call.trailing_bytes));
+  call.request = call.message.body.empty() ? trailing : call.message.body.data();
+}
+
 }  // namespace
 
 CallExtras* CallQueues::create_extras(const CallOptions& options, RetryHandler* handler) {
@@ -25,10 +33,7 @@ CallExtras* CallQueues::create_extras(const CallOptions& options, RetryHandler* 
 DetachedCall& CallQueues::construct_detached_call(void* block, Call&& call, Message message) noexcept {
   auto& detached = *new (block) DetachedCall(std::move(call));
   detached.message = std::move(message);
-  detached.trailing_bytes = count_trailing_bytes(detached.request_bytes);
-  auto* trailing = reinterpret_cast<std::byte*>(&detached + 1);
-  copy_bytes(trailing, detached.get_request().first(detached.trailing_bytes));
-  detached.request = detached.message.body.empty() ? trailing : detached.message.body.data();
+  store_request(detached);
   return detached;
 }
 
@@ -36,15 +41,25 @@ DetachedCall& CallQueues::make_detached_call(const NewCall& call) {
   const Submission& submission = call.submission;
   const std::size_t block_bytes = sizeof(DetachedCall) + count_trailing_bytes(submission.request.size());
   if (!slabs_.has_room(context_.pool, block_bytes)) throw std::bad_alloc();
-  Message message{.metadata = Buffer::copy_from(call.options.metadata.get_bytes())};
-  if (submission.request.size() > kMaxSmallMessageBytes) {
-    call.session.add_large_request_group(submission.method);
-    message.body =
-        submission.storage != nullptr ? *submission.storage : Buffer::copy_from(submission.request);
+  ids_.reserve_calls(statistics_.queued_calls);
+  if (has_backlog()) deadlines_.reserve_wheel();
+  // Everything that can throw precedes the construction, which takes the callback.
+  std::optional<Message> message;
+  if (const ByteView metadata = call.options.metadata.get_bytes();
+      !metadata.empty() || submission.request.size() > kMaxSmallMessageBytes) {
+    message = Message{.metadata = Buffer::copy_from(metadata)};
+    if (submission.request.size() > kMaxSmallMessageBytes) {
+      call.session.add_large_request_group(submission.method);
+      message->body =
+          submission.storage != nullptr ? *submission.storage : Buffer::copy_from(submission.request);
+    }
   }
   void* const block = slabs_.allocate_block(context_.pool, block_bytes);
   try {
-    return construct_detached_call(block, make_call(call), std::move(message));
+    auto& detached = *new (block) DetachedCall(call, acquire_references(call));
+    if (message) detached.message = std::move(*message);
+    store_request(detached);
+    return detached;
   } catch (...) {
     slabs_.free_block(context_.pool, block, block_bytes);
     throw;
@@ -58,13 +73,13 @@ DetachedCall& CallQueues::detach_request(Call&& call, ByteView metadata) {
   return construct_detached_call(block, std::move(call), std::move(message));
 }
 
-void CallQueues::update_readiness(ClientSession& session) {
-  const DetachedCall* call = session.get_ready_call();
-  if (call == nullptr) {
-    session.ready_hook.unlink();
-  } else if (!session.ready_hook.is_linked()) {
-    session.peer->ready_sessions.push_back(session);
-  }
+void CallQueues::offer_slot(ClientSession& session, Duration excess_rtt) {
+  session.adapt_extra_slots(excess_rtt);
+  if (session.queued_count > 0) update_readiness(session);
+}
+
+void CallQueues::update_large_readiness(ClientSession& session) {
+  const DetachedCall* call = session.is_closed ? nullptr : session.get_ready_call();
   if (call == nullptr || session.large_queue.empty() || call->request_bytes <= kMaxSmallMessageBytes) {
     session.large_ready_hook.unlink();
   } else if (!session.large_ready_hook.is_linked()) {
@@ -85,11 +100,9 @@ void CallQueues::prefetch_next_sessions(const Peer& peer) {
   if (advance_session()) prefetch_for_write(&*session, 4 * kCacheLineBytes);
 }
 
-void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
-  CRPC_ASSERT(call.state == CallState::kQueued && !call.is_transmitted);
+[[gnu::always_inline]] inline void CallQueues::add_to_session(DetachedCall& call, bool is_returned) {
   ClientSession& session = *call.session;
   if (has_backlog() && !is_returned) expiry_limiter_.add_call(call);
-  expiry_limiter_.add_deadline(call);
   call.is_returned = is_returned;
   if (call.request_bytes > kMaxSmallMessageBytes) {
     // Returned calls take the next slots, so they do not accumulate over several connections.
@@ -101,11 +114,6 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   } else {
     session.queue.insert(is_returned ? session.queue.begin() : session.queue.end(), call);
   }
-  if (ordered_deadlines_.empty() || ordered_deadlines_.back().deadline <= call.deadline) {
-    ordered_deadlines_.push_back(call);
-  } else {
-    insert_call(other_deadlines_, call);
-  }
   if (session.queue.empty() || &session.queue.front() == &call) ExpiryLimiter::record_first_call(session);
   ++session.queued_count;
   ++session.peer->queued_count;
@@ -114,9 +122,17 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
     session.peer->stream_chunk_bytes += call.request_bytes;
     stream_chunk_bytes_ += call.request_bytes;
   }
+  update_readiness(session);
+}
+
+void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
+  CRPC_ASSERT(call.state == CallState::kQueued && !call.is_transmitted);
+  add_to_session(call, is_returned);
+  expiry_limiter_.add_deadline(call);
+  deadlines_.add_call(call, has_backlog());
+  ids_.add_call(call);
   ++statistics_.queued_calls;
   statistics_.queued_bytes += call.request_bytes;
-  update_readiness(session);
   if (is_returned) displace_calls(call);
 }
 
@@ -140,18 +156,17 @@ void CallQueues::displace_calls(const DetachedCall& call) {
     fail_queued_call(queue.back(), error);
 }
 
-void CallQueues::remove_from_queue(DetachedCall& call) {
+[[gnu::always_inline]] inline void CallQueues::remove_from_session(DetachedCall& call) {
   ClientSession& session = *call.session;
   CRPC_ASSERT(call.state == CallState::kQueued && session.queued_count > 0);
+  if (!sweeps_.empty()) [[unlikely]] {
+    if (const auto entry = sweeps_.find(&session); entry != sweeps_.end()) entry->second.skip_call(call);
+  }
   unlink_element<QueueTag>(call);
   unlink_element<MethodTag>(call);
   // A long queue is cold. This function reads the next call, so it prefetches the one after that.
   if (auto next = session.queue.begin(); next != session.queue.end() && ++next != session.queue.end())
     prefetch_for_write(&*next, sizeof(DetachedCall) + call.trailing_bytes);
-  if (call.extras != nullptr) prefetch_for_write(call.extras, sizeof(CallExtras));
-  unlink_element<DeadlineTag>(call);
-  erase_call(other_deadlines_, call);
-  expiry_limiter_.remove_deadline(call);
   if (--session.queued_count > 0) ExpiryLimiter::record_first_call(session);
   if (--session.peer->queued_count == 0) set_exemption_share(*session.peer, false);
   session.peer->queued_bytes -= call.get_queued_bytes();
@@ -159,18 +174,27 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
     session.peer->stream_chunk_bytes -= call.request_bytes;
     stream_chunk_bytes_ -= call.request_bytes;
   }
-  --statistics_.queued_calls;
-  statistics_.queued_bytes -= call.request_bytes;
   ++dequeue_count_;
   update_readiness(session);
 }
 
+void CallQueues::remove_from_queue(DetachedCall& call) {
+  if (call.extras != nullptr) prefetch_for_write(call.extras, sizeof(CallExtras));
+  remove_from_session(call);
+  deadlines_.remove_call(call);
+  CallIdIndex::remove_call(call);
+  expiry_limiter_.remove_deadline(call);
+  --statistics_.queued_calls;
+  if (statistics_.queued_calls == 0) deadlines_.stop_wheel();
+  statistics_.queued_bytes -= call.request_bytes;
+}
+
 void CallQueues::move_queued_call(DetachedCall& call, ClientSession& target) {
   if (call.request_bytes > kMaxSmallMessageBytes) target.add_large_request_group(call.method);
-  remove_from_queue(call);
+  remove_from_session(call);
   ++target.reference_count;
   release_session(*std::exchange(call.session, &target));
-  enqueue_call(call, false);
+  add_to_session(call, false);
 }
 
 void CallQueues::change_server(Peer& peer, std::uint64_t incarnation, TimePoint now) {
@@ -246,56 +270,75 @@ void CallQueues::run_postponed_callbacks(TimePoint now) {
   responses_.clear();
 }
 
+bool CallQueues::run_sweep(ClientSession& session) {
+  QueueSweep& sweep = sweeps_.at(&session);
+  if (session.balancer && sweep.error.status != Status::kClosed && sweep.get_next_call() != nullptr) {
+    session.balancer->move_queued_calls(session);
+    if (is_over_visit_limit()) return false;
+  }
+  while (DetachedCall* const call = sweep.get_next_call()) {
+    if (sweep.keeps_waiting_calls && call->waits_for_ready) {
+      if (!try_count_visit()) return false;
+      sweep.skip_call(*call);
+    } else {
+      if (!can_fail_call()) return false;
+      fail_queued_call(*call, sweep.error);
+    }
+  }
+  sweeps_.erase(&session);
+  return true;
+}
+
+void CallQueues::fail_session_calls(ClientSession& session, const CallError& error,
+                                    bool keeps_waiting_calls) {
+  if (session.balancer && error.status != Status::kClosed) session.balancer->mark_unavailable(session);
+  if (session.queued_count == 0) return;
+  swept_sessions_.reserve_element();
+  const QueueSweep sweep(session.large_queue, session.queue, error, keeps_waiting_calls);
+  const auto [entry, is_new] = sweeps_.try_emplace(&session, sweep);
+  if (entry->second.error.status != Status::kClosed) entry->second = sweep;
+  if (!is_new || run_sweep(session)) return;
+  ++session.reference_count;
+  swept_sessions_.push_back(&session);
+}
+
+void CallQueues::continue_sweeps() {
+  for (; has_sweeps() && run_sweep(*swept_sessions_.front()); swept_sessions_.pop_front())
+    release_session(*swept_sessions_.front());
+}
+
 void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {
   if (peer.resolver && peer.resolver->handle_connect_error(error)) return;
   for (const auto& session : peer.sessions) {
-    if (!session) continue;
-    if (session->balancer && error.status != Status::kClosed)
-      session->balancer->handle_unavailable_server(*session);
-    for (CallList* queue : {&session->large_queue, &session->queue}) {
-      while (!queue->empty()) fail_queued_call(queue->front(), error);
-    }
+    if (session) fail_session_calls(*session, error);
   }
 }
 
 void CallQueues::fail_calls_to_down_server(Peer& peer, const CallError& error) {
   for (const auto& session : peer.sessions) {
-    if (!session) continue;
-    if (session->balancer) session->balancer->handle_unavailable_server(*session);
-    for (CallList* queue : {&session->large_queue, &session->queue}) {
-      for (auto next = queue->begin(); next != queue->end();) {
-        if (DetachedCall& call = *next++; !call.waits_for_ready) fail_queued_call(call, error);
-      }
-    }
+    if (session) fail_session_calls(*session, error, /*keeps_waiting_calls=*/true);
   }
 }
 
 void CallQueues::fail_calls_over_share(const Peer& peer, bool includes_returned_calls) {
   const Limits& limits = context_.options.limits;
-  // Each points behind the next call to check, so removing that call leaves it valid.
-  auto ordered = ordered_deadlines_.rbegin();
-  auto other = other_deadlines_.rbegin();
-  while (ordered != ordered_deadlines_.rend() || other != other_deadlines_.rend()) {
-    const bool is_ordered = other == other_deadlines_.rend() ||
-                            (ordered != ordered_deadlines_.rend() && ordered->deadline >= other->deadline);
-    DetachedCall& call = is_ordered ? *ordered : *other;
+  const bool is_over_share = deadlines_.visit_latest_calls([&](DetachedCall& call) {
     const std::size_t count = peer.queued_count;
     const bool exceeds_count = count > 0 && count + count_reserve(count - 1) > limits.max_queued_calls;
     if (call.session->peer != &peer || (call.is_returned && !includes_returned_calls) ||
-        (!exceeds_count && call.get_queued_bytes() == 0)) {
-      is_ordered ? std::advance(ordered, 1) : std::advance(other, 1);
-      continue;
-    }
+        (!exceeds_count && call.get_queued_bytes() == 0))
+      return true;
     const std::size_t other_bytes = peer.queued_bytes - call.get_queued_bytes();
     const bool exceeds_bytes =
         other_bytes > 0 && peer.queued_bytes + count_reserve(other_bytes) > limits.max_queued_bytes;
-    if (!exceeds_count && !exceeds_bytes) return;
+    if (!exceeds_count && !exceeds_bytes) return false;
     fail_queued_call(call, {Status::kQueueFull,
                             {"the client's endpoint queue is full, and another server needs its share: "
                              "max_queued_calls is {value}, and max_queued_bytes is {limit}",
                              limits.max_queued_calls, limits.max_queued_bytes}});
-  }
-  if (!includes_returned_calls) fail_calls_over_share(peer, true);
+    return true;
+  });
+  if (is_over_share && !includes_returned_calls) fail_calls_over_share(peer, true);
 }
 
 bool CallQueues::fail_excess_calls(std::size_t max_count, TimePoint now) {
@@ -303,17 +346,11 @@ bool CallQueues::fail_excess_calls(std::size_t max_count, TimePoint now) {
   const ExpiryLimiter::Excess excess = expiry_limiter_.find_excess(now);
   if (excess.call_count == 0) return false;
   std::size_t count = 0;
-  const auto fail_calls = [&](auto& calls) {
-    for (auto next = calls.begin(); next != calls.end() && next->deadline <= excess.max_deadline &&
-                                    count < std::min(max_count, excess.call_count);) {
-      if (DetachedCall& call = *next++; ExpiryLimiter::may_fail_early(call, now)) {
-        fail_queued_call(call, describe_excess_calls());
-        ++count;
-      }
-    }
-  };
-  fail_calls(ordered_deadlines_);
-  fail_calls(other_deadlines_);
+  deadlines_.visit_early_calls(excess.max_deadline, [&](DetachedCall& call) {
+    if (!ExpiryLimiter::may_fail_early(call, now)) return true;
+    fail_queued_call(call, describe_excess_calls());
+    return ++count < std::min(max_count, excess.call_count);
+  });
   expiry_limiter_.record_early_failures(count, now);
   return true;
 }

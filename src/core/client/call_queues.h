@@ -1,14 +1,19 @@
 #pragma once
 
 #include <array>
+#include <unordered_map>
 #include <vector>
 
 #include "api/stage_divider.h"
 #include "core/client/call_errors.h"
+#include "core/client/call_id_index.h"
 #include "core/client/expiry_limiter.h"
 #include "core/client/peer.h"
+#include "core/client/queue_sweep.h"
+#include "core/client/queued_deadlines.h"
 #include "core/core_context.h"
 #include "crpc/detail/session_backend.h"
+#include "util/ring_queue.h"
 #include "util/slab_pool.h"
 
 namespace crpc::detail {
@@ -20,19 +25,13 @@ namespace crpc::detail {
 /// another call.
 class CallQueues {
  public:
+  /// Between two such groups of a backlog, the thread serves its other calls.
+  static constexpr std::size_t kMaxFailuresPerPoll = 256;
+
   explicit CallQueues(CoreContext& context) : context_(context), statistics_(context.statistics) {}
 
   /// The result still refers to the caller's request. If it throws, `call` keeps its callback.
-  [[gnu::always_inline]] Call make_call(const NewCall& call) {
-    RetryHandler* const handler = call.submission.retry_handler;
-    CallExtras* const extras =
-        call.options.on_resolution || call.options.record_timing
-            ? create_extras(call.options, handler != nullptr ? handler : call.submission.attempt_owner)
-            : handler;
-    if (handler != nullptr) handler->add_call();
-    ++call.session.reference_count;
-    return {call, extras};
-  }
+  [[gnu::always_inline]] Call make_call(const NewCall& call) { return {call, acquire_references(call)}; }
   CallExtras* create_extras(const CallOptions& options, RetryHandler* handler);
   /// As make_call, on the heap and with its own request and metadata. Throws std::bad_alloc, also if the
   /// backlog would take the memory that the calls in progress need.
@@ -72,18 +71,24 @@ class CallQueues {
   static void prefetch_next_sessions(const Peer& peer);
   /// Moves a queued call to the back of the queue of `target`.
   void move_queued_call(DetachedCall& call, ClientSession& target);
-  /// Returns the queued call with the earliest deadline, or null.
-  DetachedCall* find_earliest_call() {
-    if (is_ordered_call_earliest()) return &ordered_deadlines_.front();
-    return other_deadlines_.empty() ? nullptr : &*other_deadlines_.begin();
+  /// Returns the queued call that `owner` has returned `id` for, or null.
+  DetachedCall* find_queued_call(const ClientSession& owner, CallId id) {
+    return ids_.find_call(id, [&](const Call& call) { return is_call_of(call, owner); });
   }
-  TimePoint get_next_deadline() const {
-    return std::min(ordered_deadlines_.empty() ? TimePoint::max() : ordered_deadlines_.front().deadline,
-                    get_earliest_deadline(other_deadlines_));
+  static bool is_call_of(const Call& call, const ClientSession& owner) {
+    return call.session == &owner || (owner.balancer && call.session->balancer == owner.balancer);
   }
+  QueuedDeadlines& get_deadlines() { return deadlines_; }
+  const QueuedDeadlines& get_deadlines() const { return deadlines_; }
   /// Omits the oldest chunks of streams, which are admitted beyond max_queued_bytes.
   std::size_t count_queued_bytes() const { return statistics_.queued_bytes - stream_chunk_bytes_; }
   bool has_backlog() const { return statistics_.queued_calls > ExpiryLimiter::kExemptCallCount; }
+  /// False if further calls of a backlog are to fail only after deliver_failures.
+  bool can_fail_call() const { return failures_.size() < kMaxFailuresPerPoll || !has_backlog(); }
+  /// Returns false if the current poll has moved or skipped enough calls of a backlog.
+  bool try_count_visit() { return !has_backlog() || ++visit_count_ <= kMaxVisitsPerPoll; }
+  bool is_over_visit_limit() const { return visit_count_ > kMaxVisitsPerPoll; }
+  void reset_visit_count() { visit_count_ = 0; }
   /// True if `peer` has more than an equal share of the calls that are exempt from the expiry limit.
   bool has_backlog(const Peer& peer) const {
     const std::size_t share_count = exemption_share_count_ + (peer.has_exemption_share ? 0 : 1);
@@ -119,12 +124,19 @@ class CallQueues {
     CRPC_ASSERT(usage.slot_count > 0);
     --usage.slot_count;
     --statistics_.slots_in_use;
-    if (call.session->queued_count + call.session->extra_slot_count == 0) return;
-    call.session->adapt_extra_slots(excess_rtt);
-    if (call.session->queued_count > 0) update_readiness(*call.session);
+    if (call.session->queued_count + call.session->extra_slot_count > 0)
+      offer_slot(*call.session, excess_rtt);
   }
   /// Puts `session` on its peer's ready list, or takes it off.
-  static void update_readiness(ClientSession& session);
+  static void update_readiness(ClientSession& session) {
+    if (!session.large_queue.empty() || session.large_ready_hook.is_linked()) [[unlikely]]
+      update_large_readiness(session);
+    if (session.is_closed || session.get_ready_call() == nullptr) {
+      session.ready_hook.unlink();
+    } else if (!session.ready_hook.is_linked()) {
+      session.peer->ready_sessions.push_back(session);
+    }
+  }
   /// Makes the sessions of `peer` take their slots and credits on the server of `incarnation`.
   static void change_server(Peer& peer, std::uint64_t incarnation, TimePoint now);
   /// Applies the server's limits per session to every session of `peer`.
@@ -166,6 +178,11 @@ class CallQueues {
     remove_from_queue(call);
     fail_call(call, error);
   }
+  /// Fails the calls that `session` has queued now, unless its balancer can move them. A backlog fails over
+  /// several polls, in continue_sweeps. Its calls may take slots meanwhile, unless the session is closed.
+  void fail_session_calls(ClientSession& session, const CallError& error, bool keeps_waiting_calls = false);
+  void continue_sweeps();
+  bool has_sweeps() const { return !swept_sessions_.empty(); }
   void fail_queued_calls(Peer& peer, const CallError& error);
   /// Fails the queued calls of `peer` that have not set CallOptions::wait_for_ready.
   void fail_calls_to_down_server(Peer& peer, const CallError& error);
@@ -192,13 +209,33 @@ class CallQueues {
   bool has_unreferenced_sessions() const { return !unreferenced_sessions_.empty(); }
 
  private:
+  /// Returns the extras of the call.
+  [[gnu::always_inline]] CallExtras* acquire_references(const NewCall& call) {
+    RetryHandler* const handler = call.submission.retry_handler;
+    CallExtras* const extras =
+        call.options.on_resolution || call.options.record_timing
+            ? create_extras(call.options, handler != nullptr ? handler : call.submission.attempt_owner)
+            : handler;
+    if (handler != nullptr) handler->add_call();
+    ++call.session.reference_count;
+    return extras;
+  }
+  /// The parts of enqueue_call and remove_from_queue that depend on the call's session.
+  void add_to_session(DetachedCall& call, bool is_returned);
+  void remove_from_session(DetachedCall& call);
   void remove_from_queue(DetachedCall& call);
+  /// The part of release_slot that a session without queued calls and extra slots skips.
+  static void offer_slot(ClientSession& session, Duration excess_rtt);
+  static void update_large_readiness(ClientSession& session);
+  /// Returns true if the sweep of `session` is complete.
+  bool run_sweep(ClientSession& session);
   /// Fails calls until the queue is within its limits, or no longer than before `call` returned to it.
   void displace_calls(const DetachedCall& call);
 
   /// With more calls of other sessions in flight the thread is rarely idle, so copying their responses would
   /// gain nothing.
   static constexpr std::uint64_t kMaxSlotsForPostponing = 128;
+  static constexpr std::size_t kMaxVisitsPerPoll = 1024;
 
   struct CachedMethod {
     MethodId method = 0;
@@ -239,10 +276,6 @@ class CallQueues {
     call.callback.reset();
   }
 
-  bool is_ordered_call_earliest() const {
-    return !ordered_deadlines_.empty() &&
-           ordered_deadlines_.front().deadline <= get_earliest_deadline(other_deadlines_);
-  }
   [[gnu::cold, gnu::noinline]] void load_method(CachedMethod& entry, MethodId method) {
     entry = {method, &statistics_.client_methods.find_or_add_row(method)};
   }
@@ -254,9 +287,12 @@ class CallQueues {
   Statistics& statistics_;
   SlabPool slabs_;
   static_assert(sizeof(DetachedCall) + kMaxSmallMessageBytes <= SlabPool::kMaxBlockBytes);
-  /// A queued call is in one of these two. Most calls come in order of deadline, and so need no tree.
-  IntrusiveList<DetachedCall, DeadlineTag> ordered_deadlines_;
-  CallsByDeadline other_deadlines_;
+  QueuedDeadlines deadlines_;
+  CallIdIndex ids_;
+  std::unordered_map<const ClientSession*, QueueSweep> sweeps_;
+  /// The sessions with incomplete sweeps, in order. Each holds a reference.
+  RingQueue<ClientSession*> swept_sessions_;
+  std::size_t visit_count_ = 0;
   std::vector<Failure> failures_;
   std::vector<AnsweredCall> answered_calls_;
   std::vector<std::byte> responses_;

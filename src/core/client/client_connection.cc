@@ -305,7 +305,7 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
     if (max_bytes == SIZE_MAX &&
         (get_call_count() >= previous_call_count_ || peer_.queued_count <= previous_queued_count_))
       max_bytes = requests.get_unsent_bytes() + kFullBatchBytes;
-    return can_admit_queued_call(now) && requests.get_unsent_bytes() < max_bytes;
+    return can_admit_queued_call(now) && requests.get_unsent_bytes() < max_bytes && queues_.can_fail_call();
   };
   const ClientSession* previous_session = nullptr;
   for (std::uint32_t count = 1; has_room(); ++count) {

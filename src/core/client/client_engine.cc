@@ -1,7 +1,6 @@
 #include "core/client/client_engine.h"
 
 #include <algorithm>
-#include <unordered_map>
 #include <unordered_set>
 
 #include "api/control_methods.h"
@@ -13,8 +12,7 @@ namespace {
 constexpr CallError kSessionClosed{Status::kClosed, {"the session was closed"}};
 constexpr CallError kAllocationFailed{Status::kResourceExhausted,
                                       {"the client could not allocate memory for the call (std::bad_alloc)"}};
-/// Between two such groups of a backlog, the thread serves its other calls.
-constexpr std::size_t kMaxExpiriesPerPoll = 256;
+constexpr std::size_t kMaxSortedCallsPerPoll = 4 * CallQueues::kMaxFailuresPerPoll;
 /// A thread that polls this much after an expiry was due has been paused.
 constexpr Duration kMinPauseDuration = std::chrono::milliseconds(20);
 /// A caller that repeats such a call must let the thread poll, or no probe finds the server's return.
@@ -132,15 +130,15 @@ void ClientEngine::check_balancers(TimePoint now) {
     if (!balancer->is_scheduled) queues_.release_session(balancer->get_owner());
     return !balancer->is_scheduled;
   });
-  balancer_check_time_ =
-      scheduled_balancers_.empty() ? TimePoint::max() : now + AddressBalancer::kCheckInterval;
+  const Duration delay = queues_.is_over_visit_limit() ? Duration::zero() : AddressBalancer::kCheckInterval;
+  balancer_check_time_ = scheduled_balancers_.empty() ? TimePoint::max() : now + delay;
 }
 
 CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submission,
                                  const CallOptions& options, CallCallback&& callback) {
   const TimePoint submit_time =
       submission.submit_time != TimePoint{} ? submission.submit_time : context_.clock->get_recent_time();
-  const CallId id = submission.id != 0 ? submission.id : ++owner.last_call_id;
+  const CallId id = submission.id != 0 ? submission.id : ++last_call_id_;
   const bool needs_selection = owner.has_address_choice && (owner.is_balanced || submission.is_retry ||
                                                             owner.peer->failures.is_failing());
   ClientSession& session = needs_selection ? select_session(owner, submission) : owner;
@@ -274,53 +272,60 @@ void ClientEngine::schedule_abandonment(ClientSession& session, CallId id) {
   abandonments_.push_back({&session, id});
 }
 
-// Calls have no index by id, which would cost every call. One pass serves all cancellations of a poll
-// instead.
+// A call that holds a slot has no index by id, which would cost every call. One pass over those of a peer
+// serves all cancellations of a poll instead.
 void ClientEngine::abandon_calls(TimePoint now) {
   const std::vector<Abandonment> abandonments = std::exchange(abandonments_, {});
-  constexpr CallId kAllIds = Call::kIdModulus;
-  std::unordered_map<const ClientSession*, std::unordered_set<CallId>> ids_by_session;
+  std::vector<Abandonment> cancellations;
   std::vector<ClientSession*> sessions;
-  const auto add_id = [&](ClientSession* session, CallId id) {
-    std::unordered_set<CallId>& ids = ids_by_session[session];
-    if (ids.empty()) sessions.push_back(session);
-    ids.insert(id == 0 ? kAllIds : id % Call::kIdModulus);
-  };
-  for (const auto& [session, id] : abandonments) {
-    add_id(session, id);
-    if (!session->balancer) continue;
-    for (ClientSession* member : session->balancer->list_sessions()) add_id(member, id);
+  for (const auto& [owner, id] : abandonments) {
+    if (id != 0) {
+      if (DetachedCall* const call = queues_.find_queued_call(*owner, id % Call::kIdModulus)) {
+        queues_.fail_queued_call(*call, kCallCancelled);
+        continue;
+      }
+      cancellations.push_back({owner, id % Call::kIdModulus});
+    }
+    const auto add_session = [&, is_closing = id == 0](ClientSession* session) {
+      sessions.push_back(session);
+      if (!is_closing) return;
+      session->is_closed = true;
+      CallQueues::update_readiness(*session);
+    };
+    add_session(owner);
+    if (owner->balancer) std::ranges::for_each(owner->balancer->list_sessions(), add_session);
   }
-  const auto select_call = [&](const Call& call) -> std::optional<CallError> {
-    const auto entry = ids_by_session.find(call.session);
-    if (entry == ids_by_session.end()) return std::nullopt;
-    if (entry->second.erase(call.id) != 0) return kCallCancelled;
-    return entry->second.contains(kAllIds) ? std::optional(kSessionClosed) : std::nullopt;
+  std::ranges::sort(cancellations, {}, &Abandonment::id);
+  const CallSelector select_call = [&](const Call& call) -> std::optional<CallError> {
+    for (const Abandonment& entry :
+         std::ranges::equal_range(cancellations, CallId{call.id}, {}, &Abandonment::id)) {
+      if (CallQueues::is_call_of(call, *entry.session)) return kCallCancelled;
+    }
+    return call.session->is_closed ? std::optional(kSessionClosed) : std::nullopt;
   };
   std::unordered_set<const Peer*> visited_peers;
   for (ClientSession* session : sessions) {
     if (visited_peers.insert(session->peer).second)
       connections_.abandon_calls(*session->peer, select_call, now);
-    const std::unordered_set<CallId>& ids = ids_by_session[session];
-    for (CallList* queue : {&session->large_queue, &session->queue}) {
-      for (auto next = queue->begin(); next != queue->end() && !ids.empty();) {
-        DetachedCall& call = *next++;
-        if (const auto error = select_call(call)) queues_.fail_queued_call(call, *error);
-      }
-    }
+    if (session->is_closed) queues_.fail_session_calls(*session, kSessionClosed);
   }
   for (const Abandonment& abandonment : abandonments) queues_.release_session(*abandonment.session);
 }
 
 bool ClientEngine::expire_calls(TimePoint now) {
-  const TimePoint first_deadline = queues_.get_next_deadline();
-  if (first_deadline > now) return queues_.fail_excess_calls(kMaxExpiriesPerPoll, now);
+  QueuedDeadlines& deadlines = queues_.get_deadlines();
+  if (now >= deadlines.get_sort_time()) [[unlikely]]
+    deadlines.sort_calls(kMaxSortedCallsPerPoll, now);
+  const TimePoint first_deadline = deadlines.get_next_deadline();
+  if (first_deadline > now) return queues_.fail_excess_calls(CallQueues::kMaxFailuresPerPoll, now);
   // After a pause, one poll finishes every overdue call.
   const bool was_paused =
       now - std::max(first_deadline, std::exchange(last_expiry_time_, now)) > kMinPauseDuration;
-  const std::size_t max_count = queues_.has_backlog() && !was_paused ? kMaxExpiriesPerPoll : SIZE_MAX;
-  for (std::size_t count = 0; count < max_count && queues_.get_next_deadline() <= now; ++count) {
-    DetachedCall& call = *queues_.find_earliest_call();
+  const std::size_t max_count =
+      queues_.has_backlog() && !was_paused ? CallQueues::kMaxFailuresPerPoll : SIZE_MAX;
+  if (max_count == SIZE_MAX) deadlines.sort_calls(max_count, now);
+  for (std::size_t count = 0; count < max_count && deadlines.get_next_deadline() <= now; ++count) {
+    DetachedCall& call = deadlines.get_earliest_call();
     queues_.fail_queued_call(call, record_queue_timeout(call));
   }
   return true;
@@ -354,7 +359,8 @@ void ClientEngine::notify_capacity_waiters() {
 
 bool ClientEngine::has_commands() const {
   return has_key_change_ || !abandonments_.empty() || !refused_calls_.empty() || queues_.has_failures() ||
-         queues_.has_unreferenced_sessions() || !capacity_waiters_.is_pass_complete() ||
+         queues_.has_sweeps() || queues_.has_unreferenced_sessions() ||
+         !capacity_waiters_.is_pass_complete() ||
          (!capacity_waiters_.empty() && checked_dequeue_count_ != queues_.get_dequeue_count());
 }
 
@@ -374,6 +380,9 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
   if (now >= capacity_check_time_) checked_dequeue_count_.reset();
   if (now >= down_server_refusal_time_) [[unlikely]]
     release_down_server_calls();
+  queues_.reset_visit_count();
+  if (queues_.has_sweeps()) [[unlikely]]
+    queues_.continue_sweeps();
   if (now >= balancer_check_time_) [[unlikely]]
     check_balancers(now);
   const bool has_work = expire_calls(now) || has_commands();
@@ -406,9 +415,10 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
 
 TimePoint ClientEngine::get_next_deadline() const {
   if (has_commands()) return TimePoint{};
-  return std::min({connections_.get_next_wake_time(), queues_.get_next_deadline(),
-                   queues_.get_excess_check_time(), capacity_check_time_, down_server_refusal_time_,
-                   balancer_check_time_, queues_.get_slabs().get_trim_time()});
+  return std::min({connections_.get_next_wake_time(), queues_.get_deadlines().get_next_deadline(),
+                   queues_.get_deadlines().get_sort_time(), queues_.get_excess_check_time(),
+                   capacity_check_time_, down_server_refusal_time_, balancer_check_time_,
+                   queues_.get_slabs().get_trim_time()});
 }
 
 void ClientEngine::shut_down() {
@@ -421,6 +431,8 @@ void ClientEngine::shut_down() {
   connections_.close_connections(kEndpointDestroyed, now);
   while (has_commands()) {
     has_key_change_ = false;  // No connection is left.
+    queues_.reset_visit_count();
+    queues_.continue_sweeps();
     run_commands(now);
   }
 }

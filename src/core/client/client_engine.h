@@ -108,6 +108,8 @@ class ClientEngine {
   CoreContext& context_;
   CallQueues queues_;
   ConnectionPool connections_;
+  /// All sessions share it, which CallIdIndex and redirected calls rely on.
+  CallId last_call_id_ = 0;
   std::uint64_t overflow_count_ = 0;
   /// The peer that has queued calls while it was the only one, and may thus exceed its share, or zero.
   std::uint64_t unshared_peer_id_ = 0;

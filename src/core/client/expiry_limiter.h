@@ -28,7 +28,9 @@ class ExpiryLimiter {
       // A callback may do less for queue_full than for the timeout that the other calls will get.
       if (now < cost_expiry_time_ && early_cost < failure_cost_) return;
       if (now >= cost_expiry_time_) {
-        const bool is_first = std::exchange(early_cost_expiry_time_, now + kCostLifetime) <= now;
+        const bool is_first = early_cost_expiry_time_ <= now;
+        early_cost_expiry_time_ =
+            std::max({early_cost_expiry_time_, now + kCostLifetime, excess_.max_deadline});
         failure_cost_ = last_cost_ = is_first ? early_cost : std::min(failure_cost_, early_cost);
       }
     }
@@ -83,6 +85,7 @@ class ExpiryLimiter {
     TimePoint end_time = now;
     Duration slack = kCostLifetime / 10;
     std::size_t scanned_count = 0;
+    bool needs_sample = false;
     for (const Call& call : deadlines_) {
       if (call.deadline == TimePoint::max()) break;
       ++scanned_count;
@@ -93,11 +96,17 @@ class ExpiryLimiter {
           (is_guess && is_likely_to_expire ? get_cost(kMaxFailureCost, now) : cost) * kCallsPerDeadline;
       early_end_time += duration;
       end_time = add_saturating(std::max(end_time, call.deadline), duration);
-      if (end_time - kMaxLateness <= call.deadline || call.deadline - early_end_time >= slack - kMaxLateness)
-        continue;
+      if (end_time - kMaxLateness <= call.deadline) continue;
+      if (is_guess && is_likely_to_expire) {
+        needs_sample = true;
+        excess_.max_deadline = call.deadline;
+      }
+      if (call.deadline - early_end_time >= slack - kMaxLateness) continue;
       slack = call.deadline - early_end_time + kMaxLateness;
       excess_.max_deadline = call.deadline;
     }
+    // The guess may be far too low, so a backlog that needs a sample gives it as soon as its calls may fail.
+    if (needs_sample) slack = Duration::zero();
     check_time_ = std::min(check_time_, now + slack);
     if (slack >= cost * kCallsPerDeadline) return excess_;
     // The further calls pay for the next scan.

@@ -168,7 +168,6 @@ struct alignas(64) ClientSession : SessionBackend {
   /// For the derived class.
   void* endpoint = nullptr;
   Peer* peer = nullptr;
-  CallId last_call_id = 0;
   std::uint32_t index = 0;
   /// See update_slot_limit.
   std::uint32_t slot_limit = 0;

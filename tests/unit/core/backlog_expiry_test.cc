@@ -101,6 +101,40 @@ TEST_F(BacklogExpiryTest, FirstBurstFinishesByItsDeadlineWithCallbacksOfUpTo20Mi
   }
 }
 
+TEST_F(BacklogExpiryTest, FirstBurstWithVerySlowCallbacksFinishesByItsDeadline) {
+  simulation.run_for(2s);
+  refusal_cost = timeout_cost = 50us;
+  submit_to_dead_server(5000, 1s);
+  wait_for_dead_calls();
+  EXPECT_LT(max_lateness, 5ms);
+}
+
+TEST_F(BacklogExpiryTest, FirstBurstWithALongTimeoutLosesOnlyOneSample) {
+  simulation.run_for(2s);
+  timeout_cost = 0us;
+  submit_to_dead_server(5000, 20s);
+  wait_for_dead_calls();
+  EXPECT_EQ(refused_count, 1);
+}
+
+TEST_F(BacklogExpiryTest, BacklogWithUnorderedDeadlinesFailsEarlyEnough) {
+  refusal_cost = 2us;
+  submit_to_dead_server(1, 1ms);
+  submit_to_dead_server(3000, 100s);
+  submit_to_dead_server(40'000, 600ms);
+  wait_until([this] { return outstanding_count <= 3000; });
+  EXPECT_LT(max_lateness, 5ms);
+}
+
+TEST_F(BacklogExpiryTest, FirstPollAfterAPauseFinishesOverdueCallsWithUnorderedDeadlines) {
+  for (int index = 0; index < 40'000; ++index) submit_to_dead_server(1, 100ms + index * 7919 % 50'000 * 1us);
+  client->pause();
+  simulation.run_for(200ms);
+  client->resume();
+  wait_until([this] { return outstanding_count < 40'000; });
+  EXPECT_EQ(outstanding_count, 0);
+}
+
 TEST_F(BacklogExpiryTest, FirstPollAfterAPauseFinishesEveryOverdueCall) {
   submit_to_dead_server(40'000, 100ms);
   client->pause();
