@@ -6,12 +6,12 @@ namespace crpc::replication::detail::agreement {
 namespace {
 
 /// A stall counts for this many times the minimum timeout.
-constexpr int kStallLifetimeTimeouts = 200;
+constexpr int kStallLifetimeTimeouts = 600;
 /// Short stalls predict far longer ones, above all when the load rises.
 constexpr int kStallFactor = 16;
 
 /// Two lost heartbeats in a row stay below it.
-Duration get_tolerated_delay(Duration min_timeout) { return min_timeout * 3 / 10; }
+Duration get_tolerated_delay(Duration min_timeout) { return min_timeout / 5; }
 
 }  // namespace
 
@@ -29,9 +29,11 @@ void StallMonitor::record_message(const Member& sender, Duration now) {
   expected_messages_.erase(message);
 }
 
+// The statement takes a probe, whose time is no stall.
 void StallMonitor::postpone_message(const Address& sender, Duration now, Duration due_time) {
   for (ExpectedMessage& message : expected_messages_)
-    if (message.sender.address == sender) record_stall(std::exchange(message.due_time, due_time), now);
+    if (message.sender.address == sender)
+      record_stall(std::exchange(message.due_time, due_time) + get_tolerated_delay(min_timeout_), now);
 }
 
 void StallMonitor::start_epoch(Duration now) {
