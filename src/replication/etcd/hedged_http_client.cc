@@ -1,6 +1,7 @@
 #include "replication/etcd/hedged_http_client.h"
 
 #include <curl/curl.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <sys/socket.h>
@@ -8,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <list>
 #include <mutex>
 #include <system_error>
@@ -15,11 +17,19 @@
 
 #include "replication/etcd/cluster_vote.h"
 #include "replication/etcd/host_lookup.h"
+#include "util/file_descriptor.h"
 #include "util/ip_address.h"
 #include "util/start_thread.h"
 
 namespace crpc::replication::detail {
 namespace {
+
+CURLcode initialize_curl() {
+  // libcurl appends the TLS secrets to this file, and would create it readable by every user.
+  if (const char* path = secure_getenv("SSLKEYLOGFILE"))
+    const crpc::detail::FileDescriptor file(open(path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  return curl_global_init(CURL_GLOBAL_DEFAULT);
+}
 
 using std::chrono::milliseconds;
 
@@ -91,7 +101,7 @@ class HedgedHttpClient::Loop {
     for (const std::string& path : {options.ca_file, options.certificate_file, options.key_file}) {
       check_readable(path);
     }
-    static const CURLcode initialization_result = curl_global_init(CURL_GLOBAL_DEFAULT);
+    static const CURLcode initialization_result = initialize_curl();
     if (initialization_result == CURLE_OK) multi_.reset(curl_multi_init());
     if (!multi_) throw Error("cannot initialize libcurl");
     // Requests that share a connection would all wait for one lost segment.

@@ -67,6 +67,16 @@ TEST_F(ClusterToolTest, FailedWriteOfAReplacementHasAnUnknownOutcome) {
               is_failure(2, "an earlier replacement may have finished"));
 }
 
+TEST_F(ClusterToolTest, TlsKeyLogIsReadableOnlyByItsOwner) {
+  const std::string path = directory.get_path("tls-keys");
+  const std::string line = fmt::format(
+      "umask 022; SSLKEYLOGFILE='{}' '{}' cluster create --store etcd:{} --service bank {} 2>/dev/null", path,
+      CRPC_TOOL_PATH, addresses[5], format_shard(0));
+  EXPECT_NE(std::system(line.c_str()), 0);
+  EXPECT_EQ(std::filesystem::status(path).permissions(),
+            std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+}
+
 TEST_F(ClusterToolTest, UnreachableStoreIsNotInvalidInput) {
   store = "etcd:" + make_listen_addresses(1)[0];
   const CommandResult result = run_tool("cluster create", "--json" + format_shard(0));
