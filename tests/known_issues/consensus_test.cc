@@ -3,7 +3,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/consensus/recovery_fixture.h"
-#include "simulation/consensus/simulated_operator.h"
 
 namespace crpc::replication::detail::simulation {
 namespace {
@@ -52,35 +51,6 @@ TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreAllowsNoRebuildByADeposedPrim
   shard->get_store().set_reachable(kA, true);
   shard->get_process(kA)->submit_command(8);
   EXPECT_NONFATAL_FAILURE(expect_no_violation(), "changed-entry");
-}
-
-/// See journal/bugs/extra-shard-starts-empty.md.
-TEST_F(KnownIssueShardRecoveryTest, ExtraShardOfARecreatedServiceDoesNotServe) {
-  options.has_disks = true;
-  start_shard();
-  cut_all_power();
-  // The simulator runs only shard 0, so that is the extra one. Its replicas have no data.
-  const ShardAddresses extra_addresses = shard->get_stored_record().value().addresses;
-  const ShardAddresses data_addresses{get_node_address(kD), get_node_address(kE), get_node_address(kE + 1)};
-  for (const std::size_t node_index : {kA, kB, kC}) shard->get_disk(node_index).erase();
-  shard->get_store().create_cluster(kService, {extra_addresses, data_addresses});
-  shard->forget_history();
-  start_all_processes();
-  run_for(seconds(3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_consensus(kA).is_serving()), "is_serving");
-}
-
-/// See journal/bugs/recover-counts-a-joiner.md.
-TEST_F(KnownIssueShardRecoveryTest, RecoveryOnARestoredStoreDiscardsAnEntryThatOnlyAJoinerAlsoHas) {
-  options.has_disks = true;
-  start_shard();
-  const LogIndex commit_index = leave_rejected_entry_on_joiner();
-  shard->get_store().set_records(kService, {shard->get_stored_record().value()});
-  run_for(seconds(2));
-  const crpc_tool::RecoveryProposal proposal =
-      crpc_tool::propose_recovery(SimulatedOperator(*shard).fetch_report());
-  ASSERT_EQ(proposal.refusal, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(proposal.plan.max_index, commit_index), "max_index");
 }
 
 class KnownIssueSnapshotTest : public ShardFixture {};

@@ -228,6 +228,16 @@ ExitCode run_shard_recover(const Arguments& arguments, const ClusterArguments& c
   const RecoveryProposal proposal = propose_recovery(report, cluster.accepted_position);
   if (!proposal.refusal.empty()) return report_failure(arguments, proposal.refusal, kCallFailed, details);
   if (!arguments.prints_json) print_line(escape_line(proposal.description));
+  if (const auto& entries = proposal.undecided_entries; entries && proposal.confirmation.empty()) {
+    details.update({{"possible_loss", proposal.description},
+                    {"discard_value", entries->discard_value},
+                    {"execute_value", entries->execute_value}});
+    return report_failure(arguments,
+                          fmt::format("nothing was changed; to recover, add either --accept-loss-after {} to "
+                                      "discard those entries, or --accept-loss-after {} to execute them",
+                                      entries->discard_value, entries->execute_value),
+                          kCallFailed, details);
+  }
   if (cluster.accepted_position != proposal.confirmation) {
     details.update({{"possible_loss", proposal.description}, {"accept_loss_after", proposal.confirmation}});
     return report_failure(arguments,

@@ -126,28 +126,31 @@ bool has_member_data(const crpc::replication::ShardRecord& record,
   });
 }
 
-/// Returns the last index that `best_copy` knows to be committed, or that the copy of a second member has.
+/// Returns the last index of `best_copy` that no later primary can have rejected.
 std::uint64_t find_last_safe_index(const ShardReport& report,
                                    const crpc::replication::ReplicaStatus& best_copy) {
+  using crpc::replication::get_recovery_generation;
   std::uint64_t index = best_copy.known_commit_index.value_or(best_copy.commit_index);
   const bool is_record_current = report.record.epoch == report.get_epoch() && best_copy.store_error.empty();
   for (const ReplicaReport& replica : report.replicas) {
-    if (!replica.status || &*replica.status == &best_copy) continue;
-    // Only a current record tells a joiner from a member, and version 0.2.0 states no id.
-    if (is_record_current && replica.status->member_id != 0 &&
-        !has_member_data(report.record, *replica.status))
-      continue;
-    index = std::max(index, replica.status->last_index);
+    if (!replica.status || &*replica.status == &best_copy || report.is_foreign(replica)) continue;
+    const crpc::replication::ReplicaStatus& copy = *replica.status;
+    // A recovery may have discarded what an earlier generation has committed.
+    if (get_recovery_generation(copy.last_epoch) == get_recovery_generation(best_copy.last_epoch))
+      index = std::max(index, copy.known_commit_index.value_or(0));
+    // Version 0.2.0 states no id, and its directories do not tell a joiner from a member.
+    const bool is_member = is_record_current ? copy.member_id == 0 || has_member_data(report.record, copy)
+                                             : !copy.known_commit_index;
+    if (is_member && copy.last_epoch == best_copy.last_epoch) index = std::max(index, copy.last_index);
   }
   return index;
 }
 
 /// The entries after the last safe index may have been confirmed, or a later primary may have reported their
-/// calls as not executed. The operator accepts a loss, but not the execution of such a call.
+/// calls as not executed. Either outcome can break a promise, so only the operator chooses.
 void choose_log_end(const ShardReport& report, const crpc::replication::ReplicaStatus& best_copy,
                     std::string_view choice, RecoveryProposal& proposal) {
-  const std::string whole_log = fmt::format("{}:{}", best_copy.last_epoch, best_copy.last_index);
-  proposal.confirmation = whole_log;
+  proposal.confirmation = fmt::format("{}:{}", best_copy.last_epoch, best_copy.last_index);
   const std::uint64_t safe_index = find_last_safe_index(report, best_copy);
   if (safe_index >= best_copy.last_index || is_last_epoch(report, best_copy)) return;
   proposal.description += fmt::format(
@@ -156,14 +159,22 @@ void choose_log_end(const ShardReport& report, const crpc::replication::ReplicaS
       safe_index);
   if (!best_copy.known_commit_index) {
     proposal.description += " They are executed, because the replica does not know which were confirmed.";
-  } else if (choice == whole_log) {
+    return;
+  }
+  const UndecidedEntries entries{fmt::format("{}:{}", best_copy.last_epoch, safe_index),
+                                 proposal.confirmation};
+  proposal.undecided_entries = entries;
+  if (choice == entries.execute_value) {
     proposal.description += " They are executed.";
-  } else {
-    proposal.confirmation = fmt::format("{}:{}", best_copy.last_epoch, safe_index);
+  } else if (choice == entries.discard_value) {
+    proposal.confirmation = entries.discard_value;
     proposal.plan.max_index = safe_index;
+    proposal.description += " They are discarded.";
+  } else {
+    proposal.confirmation.clear();
     proposal.description +=
-        fmt::format(" Accept {} to discard them, which may lose confirmed updates, or {} to execute them.",
-                    proposal.confirmation, whole_log);
+        " Discarding them may lose confirmed updates. Executing them is right only if no other primary has "
+        "served since.";
   }
 }
 

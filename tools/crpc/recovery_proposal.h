@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -8,6 +9,12 @@
 #include "shard_state.h"
 
 namespace crpc_tool {
+
+/// The two values of --accept-loss-after for a log whose last entries may have been confirmed or rejected.
+struct UndecidedEntries {
+  std::string discard_value;
+  std::string execute_value;
+};
 
 /// What `crpc shard recover` would do.
 struct RecoveryProposal {
@@ -20,11 +27,13 @@ struct RecoveryProposal {
   std::vector<crpc::Address> possibly_better_copies;
   /// States the possible loss, and any change of addresses.
   std::string description;
-  /// The value of --accept-loss-after that confirms it.
+  /// The value of --accept-loss-after that confirms it. Empty until the operator has chosen one of
+  /// `undecided_entries`.
   std::string confirmation;
+  std::optional<UndecidedEntries> undecided_entries;
 };
 
-/// `choice` is the operator's value of --accept-loss-after, which can select an alternative to the default.
+/// `choice` is the operator's value of --accept-loss-after, which can select one of `undecided_entries`.
 RecoveryProposal propose_recovery(const ShardReport& report, std::string_view choice = {});
 
 }  // namespace crpc_tool

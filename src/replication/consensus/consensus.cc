@@ -89,6 +89,7 @@ class Consensus::Implementation {
       process_.version = {};
     }
     learn_version(get_version(record), record.primary.id);
+    commit_hint_.update_record(record);
     if (record.epoch != process_.get_epoch() || record.primary.id != process_.self.id) return;
     if (primary_) {
       primary_->update_record(record);
@@ -237,6 +238,7 @@ class Consensus::Implementation {
     primary_.reset();
     candidacy_.reset();
     recovery_.cancel_recovery();
+    commit_hint_.start_epoch();
     election_.start_epoch();
     log_receiver_.start_epoch();
     snapshot_sender_.start_epoch();

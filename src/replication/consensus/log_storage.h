@@ -9,6 +9,15 @@
 
 namespace crpc::replication::detail {
 
+/// The entries that no later primary can reject.
+struct SavedCommit {
+  LogPosition position;
+  /// If nonzero: also every entry of this epoch that the process stores while it is in this epoch.
+  Epoch backup_epoch = 0;
+
+  friend bool operator==(const SavedCommit&, const SavedCommit&) = default;
+};
+
 /// What a data directory held when it was opened. All of it is durable.
 struct RecoveredLog {
   /// Random and nonzero. It is drawn when the directory is first used.
@@ -25,7 +34,7 @@ struct RecoveredLog {
   std::vector<LogEntry> entries;
   /// That of save_shard_count for the cluster of `shard`. Zero if there was none, as in an earlier release.
   std::uint32_t shard_count = 0;
-  /// That of some earlier save_commit_hint.
+  /// The last entry that some earlier save_commit_hint covers.
   std::optional<LogPosition> commit_hint;
 };
 
@@ -57,11 +66,11 @@ class LogStorage {
   /// start_checkpoint.
   virtual std::optional<Buffer> read_checkpoint() = 0;
 
-  /// Not an ordered operation. A power loss may undo the last few.
-  virtual void save_commit_hint(const LogPosition& position) = 0;
-  /// Abandons all other operations. Unless save_commit_hint has written `position` already, blocks until it
+  /// Not an ordered operation. A power loss may undo the last few, unless they change `backup_epoch`.
+  virtual void save_commit_hint(const SavedCommit& hint) = 0;
+  /// Abandons all other operations. Unless save_commit_hint has written `hint` already, blocks until it
   /// is durable or the disk has failed.
-  virtual void save_final_commit_hint(const LogPosition& position) = 0;
+  virtual void save_final_commit_hint(const SavedCommit& hint) = 0;
   /// Not an ordered operation, but it precedes those of the groups that have not been started.
   virtual void save_shard_count(ClusterId cluster_id, std::uint32_t shard_count) = 0;
   virtual StorageOperationId save_epoch(const ShardIdentity& shard, Epoch epoch) = 0;

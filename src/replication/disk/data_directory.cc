@@ -41,6 +41,9 @@ class DataDirectory final : public LogStorage {
     // That release does not update the file, which is left from before a rollback.
     if (InstanceMarker::is_of_previous_release(*files_)) commit_hint_file_->remove_file();
     marker_.emplace(*files_);
+    const LogPosition last_position{
+        replayed.entries.empty() ? Epoch{state.checkpoint_epoch} : replayed.entries.back().epoch,
+        state.checkpoint_index + replayed.entries.size()};
     recovered_log_ = {directory_id_,
                       marker_->get_id(),
                       {state.cluster_id, state.shard_index},
@@ -49,7 +52,7 @@ class DataDirectory final : public LogStorage {
                       state.checkpoint_bytes,
                       std::move(replayed.entries),
                       read_shard_count(*files_, state.cluster_id),
-                      commit_hint_file_->read_position()};
+                      commit_hint_file_->recover_position(state.epoch, last_position)};
     checkpoint_number_ = state.checkpoint_number;
     if (checkpoint_number_ != 0) {
       checkpoint_reader_.emplace(*files_, FileIdentity{directory_id_, checkpoint_number_},
@@ -76,13 +79,13 @@ class DataDirectory final : public LogStorage {
     return chunk;
   }
 
-  void save_commit_hint(const LogPosition& position) override {
-    post_disk_task(DiskLane::kBackground, [this, position] { commit_hint_file_->write_position(position); });
+  void save_commit_hint(const SavedCommit& hint) override {
+    post_disk_task(DiskLane::kBackground, [this, hint] { commit_hint_file_->write_hint(hint); });
   }
 
-  void save_final_commit_hint(const LogPosition& position) override {
+  void save_final_commit_hint(const SavedCommit& hint) override {
     executor_->stop_tasks();
-    run_disk_task([&] { commit_hint_file_->write_final_position(position); });
+    run_disk_task([&] { commit_hint_file_->write_final_hint(hint); });
   }
 
   void save_shard_count(ClusterId cluster_id, std::uint32_t shard_count) override {

@@ -146,6 +146,34 @@ TEST_F(ShardCommandsTest, RecoverStatesTheLossAndContinuesFromTheSurvivor) {
   EXPECT_EQ(count_updates(), update_count);
 }
 
+TEST_F(ShardCommandsTest, RecoverLeavesTheLastEntriesOfALonePrimaryToTheOperator) {
+  has_disks = true;
+  start_shard();
+  const std::string hint_path = directory.get_path(addresses[0] + "/commit");
+  wait_for_status(
+      [&](const auto&) { return std::filesystem::exists(hint_path) && !read_whole_file(hint_path).empty(); });
+  const std::string hint = read_whole_file(hint_path);
+  const std::uint64_t update_count = run_load();
+  replicas.clear();
+  write_whole_file(hint_path, hint);  // As after a power loss.
+  std::filesystem::remove_all(directory.get_path("store"));
+  ASSERT_EQ(run_tool("cluster create", format_shard(0)).exit_code, 0);
+  start_replica(addresses[0]);
+  wait_for_status([](const auto& shard) { return shard["replicas"][0].contains("store_error"); });
+
+  const CommandResult refusal = run_with_key("shard recover", "--shard 0 --json");
+  EXPECT_EQ(refusal.exit_code, 1);
+  const nlohmann::json values = refusal.parse_json();
+  EXPECT_FALSE(values.contains("accept_loss_after"));
+  const std::string execute_value = values.value("execute_value", "");
+  EXPECT_THAT(refusal.error_output, AllOf(HasSubstr(values.value("discard_value", "") + " to discard"),
+                                          HasSubstr(execute_value + " to execute")));
+  has_disks = false;
+  for (const std::size_t index : {1, 2}) start_replica(addresses[index]);
+  EXPECT_EQ(run_with_key("shard recover", "--shard 0 --accept-loss-after " + execute_value).exit_code, 0);
+  EXPECT_EQ(count_updates(), update_count);
+}
+
 TEST_F(ShardCommandsTest, RecoverSaysWhenNoCopyHasData) {
   start_shard();
   run_load();

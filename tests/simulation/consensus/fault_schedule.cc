@@ -341,7 +341,7 @@ void FaultSchedule::recover_shard(std::size_t) {
   operator_.unreachable_nodes = random_.draw_event(0.5) ? 0 : random_.draw_integer();
   operator_.reported_loss = random_.draw_event(0.5) ? "an update is missing" : "";
   // An operator who accepts a loss at each takeover would leave little for the checks to compare.
-  const crpc_tool::RecoveryProposal proposal = crpc_tool::propose_recovery(operator_.fetch_report());
+  const crpc_tool::RecoveryProposal proposal = SimulatedOperator::choose_proposal(operator_.fetch_report());
   if (proposal.plan.is_lossless || random_.draw_event(0.3)) operator_.execute_proposal(proposal);
   operator_.unreachable_nodes.reset();
   operator_.reported_loss.clear();
@@ -440,6 +440,7 @@ void FaultSchedule::restore_disk_image(std::size_t node_index) {
   if (needs_record_witness_ || (!copies_files_ && std::exchange(has_outdated_disk_, true))) return;
   shard_.print_trace("the disk of {} is outdated", get_node_name(node_index));
   has_restored_disk_ = true;
+  shard_.get_checker().forget_safe_positions();
   SimulatedDisk& disk = shard_.get_disk(node_index);
   copies_files_ ? disk.restore_image(*disk_images_[node_index])
                 : disk.roll_back_to_image(*disk_images_[node_index]);

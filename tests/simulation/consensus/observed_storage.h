@@ -37,10 +37,8 @@ class ObservedStorage final : public LogStorage {
   }
 
   std::optional<Buffer> read_checkpoint() override { return storage_->read_checkpoint(); }
-  void save_final_commit_hint(const LogPosition& position) override {
-    storage_->save_final_commit_hint(position);
-  }
-  void save_commit_hint(const LogPosition& position) override { storage_->save_commit_hint(position); }
+  void save_final_commit_hint(const SavedCommit& hint) override { storage_->save_final_commit_hint(hint); }
+  void save_commit_hint(const SavedCommit& hint) override { storage_->save_commit_hint(hint); }
   void save_shard_count(ClusterId cluster_id, std::uint32_t shard_count) override {
     storage_->save_shard_count(cluster_id, shard_count);
   }

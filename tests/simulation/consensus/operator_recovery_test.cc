@@ -22,7 +22,9 @@ class OperatorRecoveryTest : public ShardRecoveryTest {
     tool.emplace(*shard);
   }
   ShardRecord get_record() { return shard->get_stored_record().value(); }
-  crpc_tool::RecoveryProposal propose_recovery() { return crpc_tool::propose_recovery(tool->fetch_report()); }
+  crpc_tool::RecoveryProposal propose_recovery() {
+    return SimulatedOperator::choose_proposal(tool->fetch_report());
+  }
   static ShardAddresses make_addresses(std::size_t first, std::size_t second, std::size_t third) {
     return {get_node_address(first), get_node_address(second), get_node_address(third)};
   }
@@ -299,11 +301,14 @@ TEST_P(UncommittedEntryTest, RecoveryDiscardsWhatALaterPrimaryMayHaveRejected) {
   run_for(seconds(3));
   ASSERT_GT(get_record().commit_epoch, 1);
   replace_backups_with_empty_ones();
-  const crpc_tool::RecoveryProposal proposal = propose_recovery();
-  EXPECT_EQ(proposal.confirmation, fmt::format("1:{}", commit_index));
+  const crpc_tool::RecoveryProposal proposal = crpc_tool::propose_recovery(tool->fetch_report());
+  EXPECT_EQ(proposal.confirmation, "");
+  EXPECT_THAT(proposal.description, AllOf(HasSubstr("may have been confirmed"), HasSubstr("not executed")));
+  const crpc_tool::UndecidedEntries entries =
+      proposal.undecided_entries.value_or(crpc_tool::UndecidedEntries{});
   const std::string whole_log = fmt::format("1:{}", commit_index + 3);
-  EXPECT_THAT(proposal.description, AllOf(HasSubstr(proposal.confirmation), HasSubstr(whole_log),
-                                          HasSubstr("may have been confirmed")));
+  EXPECT_EQ(entries.discard_value, fmt::format("1:{}", commit_index));
+  EXPECT_EQ(entries.execute_value, whole_log);
   EXPECT_EQ(crpc_tool::propose_recovery(tool->fetch_report(), whole_log).plan.max_index, UINT64_MAX);
   recover_shard();
   wait_until_healthy();
@@ -331,6 +336,53 @@ TEST_F(OperatorRecoveryTest, RecoveryDiscardsAnEntryThatOnlyAJoinerAlsoHas) {
   run_for(seconds(2));
   ASSERT_EQ(get_consensus(kD).get_last_position(), get_consensus(kA).get_last_position());
   EXPECT_EQ(propose_recovery().plan.max_index, commit_index);
+}
+
+TEST_F(OperatorRecoveryTest, RecoveryOnARestoredStoreDiscardsAnEntryThatOnlyAJoinerAlsoHas) {
+  start_operated_shard();
+  const LogIndex commit_index = leave_rejected_entry_on_joiner();
+  restore_store(get_record());
+  EXPECT_EQ(propose_recovery().plan.max_index, commit_index);
+  for (const std::size_t node_index : {kA, kD}) restart_process(node_index);
+  run_for(seconds(2));
+  ASSERT_EQ(get_consensus(kD).get_last_position(), get_consensus(kA).get_last_position());
+  EXPECT_EQ(propose_recovery().plan.max_index, commit_index);
+}
+
+TEST_F(OperatorRecoveryTest, RecoveryFromALoneCrashedBackupKeepsEveryConfirmedUpdate) {
+  start_operated_shard();
+  shard->block_node(kC, 1);
+  run_load(milliseconds(250), milliseconds(1));
+  commit_command();
+  const LogIndex index = get_status(kA).commit_index;
+  cut_all_power();
+  shard->get_store().create_cluster(kService, {get_record().addresses});
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    shard->start_process(kB);
+    run_for(seconds(1));
+    EXPECT_EQ(crpc_tool::propose_recovery(tool->fetch_report()).confirmation, fmt::format("1:{}", index));
+    cut_power(kB);
+  }
+}
+
+/// A's directory is the same whether its backups have stored the last entry or not.
+TEST_F(OperatorRecoveryTest, ToolDoesNotChooseForTheLastEntriesOfALoneCrashedPrimary) {
+  start_operated_shard();
+  run_load(milliseconds(250), milliseconds(1));
+  commit_command();
+  const LogIndex index = get_consensus(kA).get_last_position().index;
+  run_for(milliseconds(2));
+  cut_all_power();
+  shard->get_store().create_cluster(kService, {get_record().addresses});
+  shard->start_process(kA);
+  run_for(seconds(1));
+  ASSERT_LT(get_status(kA).known_commit_index.value_or(0), index);
+  const crpc_tool::ShardReport report = tool->fetch_report();
+  for (const char* choice : {"", "1:1"})
+    EXPECT_EQ(crpc_tool::propose_recovery(report, choice).confirmation, "");
+  const crpc_tool::RecoveryProposal proposal = SimulatedOperator::choose_proposal(report, false);
+  EXPECT_EQ(proposal.confirmation, fmt::format("1:{}", index));
+  EXPECT_EQ(proposal.plan.max_index, UINT64_MAX);
 }
 
 TEST_F(OperatorRecoveryTest, RecoveryKeepsAnEntryOfTwoMembersAfterAFailedTakeover) {

@@ -221,14 +221,15 @@ class SeedRun {
     operator_.unreachable_nodes = random_.draw_event(0.6) ? 0 : random_.draw_integer();
     const crpc_tool::ShardReport report = operator_.fetch_report();
     operator_.unreachable_nodes.reset();
-    const crpc_tool::RecoveryProposal proposal = crpc_tool::propose_recovery(report);
+    const bool accepts_loss = !has_every_member(report);
+    const crpc_tool::RecoveryProposal proposal = SimulatedOperator::choose_proposal(report, accepts_loss);
     operator_.check_proposal(proposal);
     if (report.find_best_copy() == nullptr) {
       // A process that has read a part of a snapshot gets its state back by a restart.
       for (const crpc_tool::ReplicaReport& replica : report.replicas)
         if (replica.status) shard_.kill_process(get_node_index(replica.address));
     }
-    return operator_.execute_proposal(proposal, /*accepts_loss=*/!has_every_member(report)).empty();
+    return operator_.execute_proposal(proposal, accepts_loss).empty();
   }
 
   /// Whether the tool has found the process or the intact directory of each of the last three members.

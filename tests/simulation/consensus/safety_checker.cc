@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "crpc/replication/recovery.h"
+
 namespace crpc::replication::detail::simulation {
 
 void SafetyChecker::check_applied_entry(Epoch process_epoch, const LogPosition& position,
@@ -17,6 +19,25 @@ void SafetyChecker::check_applied_entry(Epoch process_epoch, const LogPosition& 
     throw Violation("changed-entry",
                     fmt::format("the state at index {} in epoch {} differs from that in epoch {}",
                                 position.index, process_epoch, commit.epoch));
+  }
+  if (first_indexes_.try_emplace(position.epoch, position.index).second) check_safe_positions();
+}
+
+void SafetyChecker::check_safe_position(const LogPosition& position) {
+  if (position.epoch < first_epoch_) return;
+  safe_indexes_[position.epoch] = std::max(safe_indexes_[position.epoch], position.index);
+  check_safe_positions();
+}
+
+void SafetyChecker::check_safe_positions() const {
+  for (const auto& [epoch, index] : safe_indexes_) {
+    const auto later = first_indexes_.upper_bound(epoch);
+    if (later == first_indexes_.end() || later->second > index ||
+        get_recovery_generation(later->first) != get_recovery_generation(epoch))
+      continue;
+    throw Violation("rejected-entry",
+                    fmt::format("a recovery would execute entry {} of epoch {}, which epoch {} has replaced",
+                                index, epoch, later->first));
   }
 }
 
@@ -52,6 +73,8 @@ void SafetyChecker::check_majority(const LogPosition& majority_position) const {
 
 void SafetyChecker::accept_loss(Epoch epoch) {
   history_.clear();
+  first_indexes_.clear();
+  safe_indexes_.clear();
   commit_position_ = {};
   first_epoch_ = epoch;
 }

@@ -35,6 +35,10 @@ class SafetyChecker {
 
   /// A process in `process_epoch` has reached the state `hash` with the entry at `position`.
   void check_applied_entry(Epoch process_epoch, const LogPosition& position, std::uint64_t hash);
+  /// A process states that no later primary can reject the entries up to `position`.
+  void check_safe_position(const LogPosition& position);
+  /// A restore has destroyed a directory that may have stated them.
+  void forget_safe_positions() { safe_indexes_.clear(); }
   /// `first_index` is that of the primary's first entry.
   void check_new_primary(MemberId id, Epoch epoch, LogIndex first_index);
   /// A query was answered from the state at `read_index`.
@@ -52,7 +56,12 @@ class SafetyChecker {
     Epoch epoch = 0;
   };
 
+  void check_safe_positions() const;
+
   std::vector<Commit> history_;
+  /// By the epoch of the entries: the lowest applied index, and the highest index of check_safe_position.
+  std::map<Epoch, LogIndex> first_indexes_;
+  std::map<Epoch, LogIndex> safe_indexes_;
   std::map<Epoch, MemberId> primaries_;
   LogPosition commit_position_;
   Epoch first_epoch_ = 0;

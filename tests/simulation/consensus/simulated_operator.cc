@@ -44,6 +44,15 @@ crpc_tool::ShardReport SimulatedOperator::fetch_report() const {
   return report;
 }
 
+crpc_tool::RecoveryProposal SimulatedOperator::choose_proposal(const crpc_tool::ShardReport& report,
+                                                               bool discards_entries) {
+  crpc_tool::RecoveryProposal proposal = crpc_tool::propose_recovery(report);
+  const std::optional<crpc_tool::UndecidedEntries>& entries = proposal.undecided_entries;
+  if (!entries) return proposal;
+  return crpc_tool::propose_recovery(report,
+                                     discards_entries ? entries->discard_value : entries->execute_value);
+}
+
 std::string SimulatedOperator::execute_proposal(const crpc_tool::RecoveryProposal& proposal,
                                                 bool accepts_loss) {
   if (!proposal.refusal.empty()) return proposal.refusal;

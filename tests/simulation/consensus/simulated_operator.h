@@ -19,7 +19,10 @@ class SimulatedOperator {
   /// Returns why the tool or the replica has refused, or an empty string. Without `accepts_loss`, the
   /// recovery must keep every committed entry.
   std::string execute_proposal(const crpc_tool::RecoveryProposal& proposal, bool accepts_loss = true);
-  std::string recover_shard() { return execute_proposal(crpc_tool::propose_recovery(fetch_report())); }
+  /// Chooses to discard or execute the entries that the tool leaves undecided.
+  static crpc_tool::RecoveryProposal choose_proposal(const crpc_tool::ShardReport& report,
+                                                     bool discards_entries = true);
+  std::string recover_shard() { return execute_proposal(choose_proposal(fetch_report())); }
   /// Throws Violation if a running process has a better copy than the source, and the proposal names none.
   void check_proposal(const crpc_tool::RecoveryProposal& proposal) const;
 

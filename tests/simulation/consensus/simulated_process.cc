@@ -164,8 +164,16 @@ void SimulatedProcess::run_turn() {
   if (std::exchange(has_timer_, true)) return;
   schedule_task((poll_time - now) / clock_rate_ + Duration(1), [](SimulatedProcess& process) {
     process.has_timer_ = false;
+    process.observe_safe_position();
     process.run_input([] {});
   });
+}
+
+void SimulatedProcess::observe_safe_position() {
+  const LogPosition last = consensus_->get_last_position();
+  if (last == safe_position_ || consensus_->get_status().known_commit_index != last.index) return;
+  safe_position_ = last;
+  shard_.get_checker().check_safe_position(last);
 }
 
 void SimulatedProcess::observe_role() {

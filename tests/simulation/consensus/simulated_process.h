@@ -74,6 +74,7 @@ class SimulatedProcess final : public ConsensusHost {
   void schedule_task(Duration delay, Task task);
   void run_turn();
   void observe_role();
+  void observe_safe_position();
 
   SimulatedShard& shard_;
   std::size_t node_index_;
@@ -90,6 +91,7 @@ class SimulatedProcess final : public ConsensusHost {
   std::vector<std::function<void()>> paused_inputs_;
   std::size_t open_request_count_ = 0;
   Epoch epoch_ = 0;
+  LogPosition safe_position_;
   ConsensusRole role_ = ConsensusRole::kBackup;
   std::deque<Query> queries_;
 };

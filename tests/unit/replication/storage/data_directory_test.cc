@@ -319,15 +319,28 @@ TEST(DataDirectory, FinalCommitHintUsesTheDiskOnlyForANewPosition) {
   for (const LogIndex final_index : {7U, 8U}) {
     SimulatedFileSystem files(1);
     CommitHintFile hint_file(files, 1);
-    for (const LogIndex index : {6U, 7U}) hint_file.write_position({1, index});
+    for (const LogIndex index : {6U, 7U}) hint_file.write_hint({{1, index}});
     files.fail_after_operations(0);
-    const auto write_final_position = [&] { hint_file.write_final_position({1, final_index}); };
+    const auto write_final_position = [&] { hint_file.write_final_hint({{1, final_index}}); };
     if (final_index == 7) {
       EXPECT_NO_THROW(write_final_position());
     } else {
       EXPECT_THAT(write_final_position, throws_error("commit"));
     }
   }
+}
+
+TEST(DataDirectory, CommitHintOfABackupCoversOnlyWhatItsProcessHasStoredInItsEpoch) {
+  const auto recover_position = [](Epoch epoch, const LogPosition& last) {
+    SimulatedFileSystem files(1);
+    CommitHintFile(files, 1).write_hint({{2, 5}, 2});
+    const std::optional<LogPosition> position = CommitHintFile(files, 1).recover_position(epoch, last);
+    EXPECT_EQ(CommitHintFile(files, 1).recover_position(2, {2, 20}), position);
+    return position;
+  };
+  EXPECT_EQ(recover_position(2, {2, 9}), LogPosition(2, 9));
+  EXPECT_EQ(recover_position(3, {2, 9}), LogPosition(2, 5));
+  EXPECT_EQ(recover_position(2, {1, 9}), LogPosition(2, 5));
 }
 
 TEST(DataDirectory, AnyChangedByteIsReportedAndChangesNoFile) {
