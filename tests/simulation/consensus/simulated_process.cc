@@ -171,7 +171,10 @@ void SimulatedProcess::run_turn() {
 
 void SimulatedProcess::observe_safe_position() {
   const LogPosition last = consensus_->get_last_position();
-  if (last == safe_position_ || consensus_->get_status().known_commit_index != last.index) return;
+  // A crash takes an entry that is not durable from this copy too.
+  if (last == safe_position_ || last != get_stored_position() ||
+      consensus_->get_status().known_commit_index != last.index)
+    return;
   safe_position_ = last;
   shard_.get_checker().check_safe_position(last);
 }
