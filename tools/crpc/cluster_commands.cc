@@ -62,6 +62,7 @@ class ShardOperation {
                                     cluster.shard_index, records.front().shard_count));
     }
     report_ = connection_.fetch_reports({*record}).front();
+    report_.set_awaited_shards(replication::list_awaited_shards(records));
   }
 
   /// Returns the state before the operation.
@@ -165,9 +166,8 @@ ExitCode run_cluster_create(const Arguments& arguments, const ClusterArguments& 
                               shards);
   print_outcome(
       arguments,
-      fmt::format(
-          "created the service {} with a shard count of {}; a shard starts once its three replicas run",
-          arguments.service_name, shards.size()),
+      fmt::format("created the service {} with a shard count of {}; it starts once all of its replicas run",
+                  arguments.service_name, shards.size()),
       {{"shard_count", shards.size()}});
   return kSuccess;
 }
@@ -175,7 +175,9 @@ ExitCode run_cluster_create(const Arguments& arguments, const ClusterArguments& 
 ExitCode run_cluster_status(const Arguments& arguments, const ClusterArguments& cluster) {
   ClusterConnection connection = connect_cluster(arguments);
   const std::vector<replication::ShardRecord> records = load_records(arguments, cluster);
-  const std::vector<ShardReport> reports = connection.fetch_reports(records);
+  std::vector<ShardReport> reports = connection.fetch_reports(records);
+  const std::vector<std::uint32_t> awaited_shards = replication::list_awaited_shards(records);
+  for (ShardReport& report : reports) report.set_awaited_shards(awaited_shards);
   Json description;
   for (const ShardReport& report : reports) description["shards"].push_back(describe_shard(report));
   if (!arguments.prints_json) print_shard_table(reports);

@@ -192,6 +192,8 @@ RecoveryProposal propose_recovery(const ShardReport& report, std::string_view ch
   const ReplicaReport* best_copy = report.find_best_copy();
   if (best_copy == nullptr || !best_copy->status) return {"no replica with a usable copy answers"};
   const crpc::replication::ReplicaStatus& status = *best_copy->status;
+  if (status.epoch == 0 && !report.awaited_shards.empty())
+    return {crpc::replication::describe_awaited_shards(report.awaited_shards)};
   const bool is_serving = best_copy == report.find_primary();
   const ReplicaReport* reporter = find_loss_reporter(report);
   if (is_serving && status.store_error.empty() && reporter == nullptr)

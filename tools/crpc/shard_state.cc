@@ -118,8 +118,21 @@ bool ShardReport::is_healthy() const {
          });
 }
 
+void ShardReport::set_awaited_shards(const std::vector<std::uint32_t>& shard_indexes) {
+  awaited_shards = shard_indexes;
+  std::erase(awaited_shards, record.shard_index);
+}
+
+bool ShardReport::is_awaiting_shards() const {
+  return !awaited_shards.empty() && std::ranges::all_of(replicas, [](const ReplicaReport& replica) {
+    return replica.status && replica.status->epoch == 0 && replica.status->store_error.empty() &&
+           replica.status->role != crpc::replication::ReplicaRole::kFailed;
+  });
+}
+
 std::string ShardReport::get_refusal_reason() const {
   if (find_primary() != nullptr) return {};
+  if (is_awaiting_shards()) return crpc::replication::describe_awaited_shards(awaited_shards);
   const auto has_reason = [](const ReplicaReport* replica) {
     return replica != nullptr && replica->status && !replica->status->reason.empty();
   };

@@ -25,6 +25,8 @@ struct ShardReport {
   crpc::replication::ShardRecord record;
   /// Those of list_record_addresses, and then those that only other replicas know of.
   std::vector<ReplicaReport> replicas;
+  /// The other shards that a new service waits for. The replicas' own list can be older.
+  std::vector<std::uint32_t> awaited_shards;
 
   /// Adds the processes that the record or a status names, without a status. Call it until it adds none.
   void add_missing_replicas();
@@ -39,6 +41,10 @@ struct ShardReport {
   /// Returns the process with the most up-to-date log and a usable state, or null.
   const ReplicaReport* find_best_copy() const;
   bool is_healthy() const;
+  /// Whether only `awaited_shards` keep it from being created.
+  bool is_awaiting_shards() const;
+  /// Sets `awaited_shards` from the result of list_awaited_shards.
+  void set_awaited_shards(const std::vector<std::uint32_t>& shard_indexes);
   /// Returns why the shard refuses calls, or an empty string.
   std::string get_refusal_reason() const;
 };

@@ -58,7 +58,8 @@ struct ShardRecord {
   /// outdated.
   Epoch commit_epoch = 0;
   std::uint64_t commit_index = 0;
-  /// Only a replica of version 0.2.0 sets or reads it. A store must keep it, and a takeover clears it.
+  /// In epoch 0: see list_awaited_shards. Later only a replica of version 0.2.0 sets or reads it. A store
+  /// must keep it, and a takeover clears it.
   bool is_commit_final = false;
   /// The StoreReply::store_id at the shard's creation or last recovery.
   StoreId store_id = 0;
@@ -124,6 +125,12 @@ class StoreWriteError : public StoreError {
 
 /// Returns the records of `service`. Blocks.
 std::vector<ShardRecord> list_shards(ConfigurationStore& store, std::string_view service);
+
+/// Returns the shards that keep a new service from its first start: their three replicas have not yet run
+/// together without data, or `records` lacks them. Empty once any shard has been created or recovered.
+std::vector<std::uint32_t> list_awaited_shards(const std::vector<ShardRecord>& records);
+/// Returns why a shard does not start while `shard_indexes` are awaited.
+std::string describe_awaited_shards(const std::vector<std::uint32_t>& shard_indexes);
 
 /// Writes the records of a new service, or those that an interrupted call with the same `shards` left out,
 /// and returns all of them. Blocks. Throws Error if the service exists, or its name or an address is invalid.

@@ -500,6 +500,10 @@ void Consensus::excuse_silence(Epoch epoch) {
   if (epoch == get_epoch()) implementation_->process_.hear_primary(0);
 }
 
+void Consensus::set_awaited_shards(const std::vector<std::uint32_t>& shard_indexes) {
+  implementation_->process_.awaited_shards = shard_indexes;
+}
+
 std::optional<Address> Consensus::get_primary() const { return implementation_->process_.primary_address; }
 
 LogPosition Consensus::get_last_position() const { return implementation_->process_.log.get_last_position(); }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "crpc/replication/recovery.h"
 #include "replication/consensus/consensus_host.h"
@@ -72,6 +73,9 @@ class Consensus {
   void handle_store_reply(StoreRequestId id, const StoreReply& reply);
   /// The primary of `epoch` is alive, but too busy to send a heartbeat. It postpones this replica's takeover.
   void excuse_silence(Epoch epoch);
+  /// Until these other shards of a new service are ready, this one is neither created nor recovered without
+  /// data.
+  void set_awaited_shards(const std::vector<std::uint32_t>& shard_indexes);
   /// Runs the timers, and the work that the inputs, the storage and the snapshots have made possible. Call it
   /// after any of these, and by the time that it returns. It is cheap when there is nothing to do.
   TimePoint poll(TimePoint now);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/store/record_format.h"
+
 namespace crpc::replication::detail::agreement {
 namespace {
 
@@ -77,8 +79,8 @@ void Election::handle_vote(const MessageHeader& header, VoteResponse response, b
     return vote.voter.address == header.sender.address || !is_recent(vote);
   });
   votes_.push_back({header.sender, header.version, std::move(response)});
-  const ShardRecord* record = records_.get_current_record();
-  if (record != nullptr && record->epoch == 0) {
+  const ShardRecord* record = records_.get_record();
+  if (record != nullptr && process_.get_epoch() == 0) {
     try_creation(*record);
   } else if (const ShardRecord* eligible_record = find_eligible_record();
              eligible_record && !process_.hears_primary()) {
@@ -109,7 +111,7 @@ const ShardRecord* Election::find_eligible_record() const {
 }
 
 void Election::try_creation(const ShardRecord& record) {
-  // A voter that holds an epoch has raised this process's, and the record is then not current.
+  // A voter that holds an epoch has raised this process's, or is of another cluster and gets no vote.
   if (record.addresses[0] != process_.self.address) return;
   MemberSet members;
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
@@ -118,7 +120,12 @@ void Election::try_creation(const ShardRecord& record) {
     if (vote == votes_.end() || !vote->response.agrees || vote->version != get_version(record)) return;
     members[slot] = vote->voter;
   }
-  claim_next_epoch(record, members);
+  if (!process_.is_awaiting_shards() && records_.get_current_record() != nullptr)
+    return claim_next_epoch(record, members);
+  if (!is_awaited(record)) return;
+  ShardRecord ready_record = record;
+  ready_record.is_commit_final = false;
+  records_.request_swap(record, ready_record);
 }
 
 void Election::try_takeover(const ShardRecord& record, bool is_applying) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <limits>
 #include <optional>
+#include <vector>
 
 #include "replication/consensus/consensus.h"
 #include "replication/consensus/messages.h"
@@ -41,6 +42,7 @@ struct ProcessState {
   std::uint64_t get_batch_bytes() const {
     return std::clamp<std::uint64_t>(options.max_uncommitted_bytes / 256, 1, 256 << 10);
   }
+  bool is_awaiting_shards() const { return get_epoch() == 0 && !awaited_shards.empty(); }
   bool is_epoch_durable() const { return durable_operation >= epoch_operation; }
   StorageOperationId get_last_operation() const {
     return std::max(epoch_operation, log.get_last_operation());
@@ -83,6 +85,8 @@ struct ProcessState {
   std::optional<Epoch> slow_epoch;
   /// The last epoch whose takeover this process has abandoned, because it could not fetch the best log.
   std::optional<Epoch> failed_fetch_epoch;
+  /// See Consensus::set_awaited_shards.
+  std::vector<std::uint32_t> awaited_shards;
   StorageOperationId epoch_operation = 0;
   StorageOperationId durable_operation = 0;
 

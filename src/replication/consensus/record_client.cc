@@ -104,7 +104,9 @@ void RecordClient::poll() {
   if (is_current) urgent_read_count_ = 0;
   Duration interval = std::min(kMaxPollInterval, 20 * process_.options.election_timeout);
   if (!request_error_.empty()) interval = std::min(interval, 5 * process_.options.election_timeout);
-  if (process_.get_epoch() == 0) interval = std::min(interval, 2 * process_.options.election_timeout);
+  // The wait for other shards can be long.
+  if (process_.get_epoch() == 0 && !process_.is_awaiting_shards())
+    interval = std::min(interval, 2 * process_.options.election_timeout);
   // All replicas of a larger service together read as often as those of 100 shards.
   if (record_) interval = interval * std::max<std::uint32_t>(record_->shard_count, 100) / 100;
   if (!is_current)

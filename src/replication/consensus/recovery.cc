@@ -32,6 +32,7 @@ std::string Recovery::start_recovery(const RecoveryRequest& request, bool is_ser
                ? records_.get_error() + "; create the cluster with the same addresses first"
                : "the store has not answered yet";
   }
+  if (process_.is_awaiting_shards()) return describe_awaited_shards(process_.awaited_shards);
   if (process_.state != StateCondition::kPresent)
     return "this replica has read only a part of a snapshot; recover from another one, or restart it";
   if (std::string error = check_record(*stored); !error.empty()) return error;

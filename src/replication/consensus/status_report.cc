@@ -53,7 +53,8 @@ std::string explain_missing_quorum(const ShardRecord& record, std::span<const Me
       describe_missing_members(record, responders));
 }
 
-std::string explain_missing_creation(const ShardRecord& record, std::span<const Member> responders,
+std::string explain_missing_creation(const ProcessState& process, const ShardRecord& record,
+                                     std::span<const Member> responders,
                                      const std::optional<Address>& foreign_address) {
   if (foreign_address) {
     return fmt::format("the shard is not created, because {} has the data of another cluster",
@@ -64,7 +65,8 @@ std::string explain_missing_creation(const ShardRecord& record, std::span<const 
       return fmt::format("the shard starts once all three replicas are up, and {} does not respond",
                          address.to_string());
   }
-  return "the shard is being created";
+  return process.is_awaiting_shards() ? describe_awaited_shards(process.awaited_shards)
+                                      : "the shard is being created";
 }
 
 }  // namespace
@@ -118,7 +120,7 @@ std::string explain_refusal(const ProcessState& process, const RecordClient& rec
   if (record == nullptr || records.is_store_outdated())
     return records.get_error().empty() ? "the shard's record has not been read yet" : records.get_error();
   const std::vector<Member> responders = election.list_responders();
-  if (record->epoch == 0) return explain_missing_creation(*record, responders, foreign_address);
+  if (record->epoch == 0) return explain_missing_creation(process, *record, responders, foreign_address);
   if (process.hears_primary()) return fmt::format("waiting for the primary of epoch {}", process.get_epoch());
   if (process.primary_address && find_process(responders, *process.primary_address) != nullptr &&
       contains_member(responders, process.primary_id))

@@ -88,6 +88,18 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
                 [mailbox = mailbox_](std::function<void()> task) { mailbox->post_task(std::move(task)); },
                 [this](const std::string& message) { write_log(LogLevel::kError, message); }},
                assignment.records, assignment.record),
+      start_barrier_(
+          {service_, *options.store,
+           [this](Duration delay, std::function<void()> task) {
+             endpoint_.schedule_task(delay, std::move(task));
+           },
+           [mailbox = mailbox_](std::function<void()> task) { mailbox->post_task(std::move(task)); },
+           [this](const std::vector<std::uint32_t>& shard_indexes) {
+             if (has_failed() || consensus_->get_epoch() > 0) return false;
+             consensus_->set_awaited_shards(shard_indexes);
+             return true;
+           }},
+          assignment.records, assignment.record, assignment.address),
       publisher_(assignment.address, shard_index_, *consensus_, monitor_, serving_, statistics_) {
   if (const SenderThread* sender = host.find_sender_thread()) {
     sender_peers_.emplace(sender->endpoint, shard_service_name_, host.draw_integer(),
@@ -100,6 +112,7 @@ LogThread::~LogThread() = default;
 void LogThread::start() {
   is_started_ = true;
   witness_.start_reading();
+  start_barrier_.start_reading();
   request_turn();
 }
 

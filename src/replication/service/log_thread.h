@@ -14,6 +14,7 @@
 #include "replication/service/shard_map_service.h"
 #include "replication/service/shard_witness.h"
 #include "replication/service/snapshot_job.h"
+#include "replication/service/start_barrier.h"
 #include "replication/service/status_publisher.h"
 
 namespace crpc::replication::detail {
@@ -150,6 +151,7 @@ class LogThread final : private ConsensusHost {
   PeerMonitor monitor_;
   ShardMapService shard_map_;
   ShardWitness witness_;
+  StartBarrier start_barrier_;
   StatusPublisher publisher_;
 
   std::deque<std::function<void()>> state_tasks_;

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <future>
@@ -43,6 +44,30 @@ bool has_member_at(const ShardRecord& record, const Address& address) {
 
 std::vector<ShardRecord> list_shards(ConfigurationStore& store, std::string_view service) {
   return wait_for_reply([&](auto callback) { store.list_records(service, callback); }).records;
+}
+
+std::vector<std::uint32_t> list_awaited_shards(const std::vector<ShardRecord>& records) {
+  if (records.empty() ||
+      std::ranges::any_of(records, [](const ShardRecord& record) { return record.epoch > 0; }))
+    return {};
+  std::vector<bool> is_ready(records.front().shard_count);
+  for (const ShardRecord& record : records)
+    if (record.shard_index < is_ready.size()) is_ready[record.shard_index] = !detail::is_awaited(record);
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; index < is_ready.size(); ++index)
+    if (!is_ready[index]) indexes.push_back(index);
+  return indexes;
+}
+
+std::string describe_awaited_shards(const std::vector<std::uint32_t>& shard_indexes) {
+  const std::size_t named_count = std::min<std::size_t>(shard_indexes.size(), 20);
+  return fmt::format(
+      "a new service starts once every shard has had three replicas without data, or one with data is "
+      "recovered. It waits for shard {}{}",
+      fmt::join(shard_indexes.begin(), shard_indexes.begin() + static_cast<std::ptrdiff_t>(named_count),
+                ", "),
+      named_count < shard_indexes.size() ? fmt::format(" and {} more", shard_indexes.size() - named_count)
+                                         : "");
 }
 
 std::vector<ShardRecord> create_cluster(ConfigurationStore& store, std::string_view service,

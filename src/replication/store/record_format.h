@@ -29,6 +29,10 @@ std::string format_record_name(std::uint32_t shard_index);
 /// Throws Error for a wildcard IP address or port.
 void validate_replica_address(const Address& address);
 
+/// Whether the other shards of a new service wait for this one. The flag is one that version 0.2.0 keeps in
+/// epoch 0 and clears at a creation, so its replicas can use the same records.
+inline bool is_awaited(const ShardRecord& record) { return record.epoch == 0 && record.is_commit_final; }
+
 /// Returns the records of a new cluster. Throws Error if `shards` is invalid.
 std::vector<ShardRecord> make_initial_records(ClusterId cluster_id,
                                               const std::vector<ShardAddresses>& shards);
