@@ -12,10 +12,14 @@ class ReleaseQueue {
   TimePoint get_flush_time() const { return flush_time_; }
   bool has_frames() const { return !sequences_.empty(); }
 
+  /// For a connection to a replica, which asks for the watermark if it needs it sooner, and whose drain does
+  /// not wait for it.
+  void extend_delay() { is_delay_extended_ = true; }
+
   /// The watermark has passed answers of `byte_count` bytes.
   void record_freed_bytes(std::size_t byte_count, TimePoint now) {
     freed_bytes_ += byte_count;
-    flush_time_ = std::min(flush_time_, now + (freed_bytes_ >= kUrgentBytes ? kUrgentDelay : kDefaultDelay));
+    flush_time_ = std::min(flush_time_, now + get_delay());
   }
   void release_call(std::uint64_t sequence, std::size_t byte_count, TimePoint now) {
     if (sequences_.empty() || sequences_.back().end != sequence ||
@@ -50,10 +54,20 @@ class ReleaseQueue {
   static constexpr Duration kDefaultDelay = std::chrono::milliseconds(250);
   static constexpr Duration kUrgentDelay = std::chrono::milliseconds(4);
   static constexpr std::size_t kUrgentBytes = 4096;
+  /// As kDefaultDelay for one call per second. It applies to a watermark that frees under kMaxExtendedBytes.
+  static constexpr Duration kExtendedDelay = std::chrono::milliseconds(2500);
+  static constexpr std::size_t kMaxExtendedBytes = 1024;
+
+  Duration get_delay() const {
+    if (freed_bytes_ >= kUrgentBytes) return kUrgentDelay;
+    return is_delay_extended_ && freed_bytes_ < kMaxExtendedBytes && !has_frames() ? kExtendedDelay
+                                                                                   : kDefaultDelay;
+  }
 
   TimePoint flush_time_ = TimePoint::max();
   std::size_t freed_bytes_ = 0;
   RingQueue<Range> sequences_;
+  bool is_delay_extended_ = false;
 };
 
 }  // namespace crpc::detail

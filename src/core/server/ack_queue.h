@@ -35,8 +35,13 @@ class AckQueue {
   bool has_ready_ack() const { return !empty() && entries_.front().call_count == 0; }
   /// Returns since when the first ack has waited. Requires that it is not ready.
   TimePoint get_hold_time() const { return entries_.front().ack.hold_time; }
+  /// True if record_other_call was called since the queue was last empty.
+  bool delays_other_calls() const { return delays_other_calls_; }
 
+  /// The ack of a transfer's packet, or of one with answered calls, waits in the queue.
+  void record_other_call() { delays_other_calls_ = true; }
   Serial add_call(TimePoint now) {
+    if (empty()) delays_other_calls_ = false;
     if (!std::exchange(needs_ack_, true)) entries_.push_back({.ack = {.hold_time = now}});
     ++entries_.back().call_count;
     return first_serial_ + static_cast<Serial>(entries_.size() - 1);
@@ -80,6 +85,7 @@ class AckQueue {
   RingQueue<Entry> entries_;
   Serial first_serial_ = 0;
   bool needs_ack_ = false;
+  bool delays_other_calls_ = false;
 };
 
 }  // namespace crpc::detail

@@ -94,6 +94,9 @@ class HeldCalls {
 
   /// As get_acknowledged_sequence, for any connection. Returns zero if it has ended.
   virtual std::uint64_t find_acknowledged_sequence(std::uint64_t connection_id) = 0;
+  /// Asks a client that has recently become idle for its watermark, which it would otherwise delay for
+  /// seconds. Repeat it every 100 ms while the acknowledged sequences are needed.
+  virtual void request_watermark(std::uint64_t connection_id) = 0;
   /// States that the client of a connection resolves its calls at another server, so that a drain waits for
   /// it only while it sends packets. These two ignore a connection that has ended.
   virtual void mark_resolvable(std::uint64_t connection_id) = 0;

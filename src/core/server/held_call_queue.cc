@@ -5,6 +5,16 @@
 #include "api/stage_divider.h"
 
 namespace crpc::detail {
+namespace {
+
+/// A client is asked for its watermark while its latest reply has an age between these. That allows for
+/// losses, and ends soon for a client that has gone.
+constexpr Duration kMinWatermarkRequestAge = std::chrono::milliseconds(100);
+constexpr Duration kMaxWatermarkRequestAge = std::chrono::milliseconds(500);
+/// An extended hold ends this soon after another call's ack has begun to wait for it.
+constexpr Duration kHoldCheckInterval = std::chrono::milliseconds(2);
+
+}  // namespace
 
 HeldCallQueue::HeldCallQueue(CoreContext& context, ServerMemory& memory, ConnectionTable& connections,
                              ReplyWriter& replies, AdmissionController& admission, MethodSet& methods,
@@ -52,6 +62,15 @@ std::uint64_t HeldCallQueue::find_acknowledged_sequence(std::uint64_t connection
   ServerConnection* const connection = connections_.find_connection(connection_id);
   if (connection == nullptr || !connection->held_calls) return 0;
   return connection->advance_acknowledged_sequence(*connection->held_calls, UINT64_MAX);
+}
+
+void HeldCallQueue::request_watermark(std::uint64_t connection_id) {
+  ServerConnection* const connection = connections_.find_connection(connection_id);
+  if (connection == nullptr) return;
+  const Duration age = answer_time_ - connection->last_reply_time;
+  if (age < kMinWatermarkRequestAge || age > kMaxWatermarkRequestAge || connection->window.is_empty()) return;
+  resumed_connection_ = nullptr;
+  replies_.request_packet(*connection);
 }
 
 void HeldCallQueue::mark_resolvable(std::uint64_t connection_id) {
@@ -301,12 +320,27 @@ void HeldCallQueue::send_answers() {
   }
 }
 
+bool HeldCallQueue::can_extend_hold(const Run& run) const {
+  const ServerConnection* const connection = connections_.find_connection(run.connection_id);
+  return connection != nullptr && connection->held_calls->holder != nullptr &&
+         connection->backlogged_rate == 0 && !connection->held_calls->acks.delays_other_calls();
+}
+
 void HeldCallQueue::defer_late_calls(TimePoint receive_horizon) {
   if (receive_horizon < get_late_time()) return;
   Deferred* deferred = nullptr;
   const Handler defer_call = [&deferred](ServerCall call) { deferred->call = std::move(call); };
-  while (!runs_.empty() && get_late_time() <= receive_horizon) {
-    const Run& run = runs_.front();
+  check_time_ = {};
+  // The runs before `index` stay, so a deferral removes runs only while it is zero.
+  for (std::size_t index = 0; index < runs_.size();) {
+    const Run& run = runs_[index];
+    const Duration age = receive_horizon - run.hold_time;
+    if (age < (has_backlog() ? kMaxBacklogHoldDuration : kMaxHoldDuration)) return;
+    if (run.held_mask == 0 || (age < kMaxBacklogHoldDuration && can_extend_hold(run))) {
+      check_time_ = receive_horizon + kHoldCheckInterval;
+      ++index;
+      continue;
+    }
     const HeldCallId id = run.first_id + static_cast<HeldCallId>(std::countr_zero(run.held_mask));
     deferred = &deferred_calls_.emplace(id, Deferred{run.connection_id, {}}).first->second;
     answer_call(id, defer_call);

@@ -15,11 +15,12 @@ namespace crpc::detail {
 /// so the answer takes the path of an inline one. A call that is late becomes a deferred call.
 class HeldCallQueue final : public HeldCalls {
  public:
-  /// A longer wait would delay the acks of the connection's other calls, and its client would suspect the
-  /// server. It exceeds a commit across zones, or with a sync of a solid-state disk.
+  /// A longer wait would delay the acks of the connection's other calls. It exceeds a commit across zones, or
+  /// with a sync of a solid-state disk.
   static constexpr Duration kMaxHoldDuration = std::chrono::milliseconds(5);
-  /// Applies while a CallHolder has over kMaxLateCallCount calls. Deferring them would multiply the cost of
-  /// its stall.
+  /// Applies to a CallHolder's calls that delay no other ack, because a deferred call costs several
+  /// datagrams. It applies to all while it has over kMaxLateCallCount: deferring them would multiply the cost
+  /// of its stall.
   static constexpr Duration kMaxBacklogHoldDuration = std::chrono::milliseconds(50);
   static constexpr HeldCallId kMaxLateCallCount = 64;
 
@@ -34,6 +35,7 @@ class HeldCallQueue final : public HeldCalls {
   void restore_call(ServerCall& call) override;
   std::uint64_t get_acknowledged_sequence() override;
   std::uint64_t find_acknowledged_sequence(std::uint64_t connection_id) override;
+  void request_watermark(std::uint64_t connection_id) override;
   void mark_resolvable(std::uint64_t connection_id) override;
   void retire_connection(std::uint64_t connection_id) override;
   HeldCallId hold_call(ServerCall& call) override;
@@ -85,9 +87,15 @@ class HeldCallQueue final : public HeldCalls {
 
   TimePoint get_late_time() const {
     if (runs_.empty()) return TimePoint::max();
-    const bool has_backlog = get_holder() != nullptr && next_id_ - runs_.front().first_id > kMaxLateCallCount;
-    return runs_.front().hold_time + (has_backlog ? kMaxBacklogHoldDuration : kMaxHoldDuration);
+    const TimePoint hold_time = runs_.front().hold_time;
+    if (has_backlog()) return hold_time + kMaxBacklogHoldDuration;
+    return std::clamp(check_time_, hold_time + kMaxHoldDuration, hold_time + kMaxBacklogHoldDuration);
   }
+  bool has_backlog() const {
+    return get_holder() != nullptr && next_id_ - runs_.front().first_id > kMaxLateCallCount;
+  }
+  /// Whether `run`, which has waited for kMaxHoldDuration, may wait on.
+  bool can_extend_hold(const Run& run) const;
   /// Returns the state of the connection whose reply is open.
   HeldCallState& get_state() const;
   HeldCallId hold_inline_call();
@@ -122,6 +130,8 @@ class HeldCallQueue final : public HeldCalls {
   HeldCallId next_id_ = 0;
   std::unordered_map<HeldCallId, Deferred> deferred_calls_;
   bool has_new_calls_ = false;
+  /// When defer_late_calls next examines the runs, if it has extended the hold of one.
+  TimePoint check_time_;
   /// The size of the latest group, which the next one reserves.
   std::size_t group_call_count_ = 0;
   std::size_t group_bytes_ = 0;

@@ -101,8 +101,9 @@ bool ReplyWriter::write_queued_acks(AckQueue& acks, const PacketAck& current_ack
     writer_.append_frame<HoldFrame>(encode_ticks<3>(std::max(now - hold_time, kTick)));
   };
   if (!acks.has_ready_ack()) {
-    if (has_new_call && writer_.get_datagram_count() == 1 && writer_.get_used_bytes() == sizeof(AckHeader))
-      return false;
+    const bool is_empty = writer_.get_datagram_count() == 1 && !has_frames();
+    if (!is_empty || current_ack.is_bulk) acks.record_other_call();
+    if (has_new_call && is_empty) return false;
     reserve_bytes(kFrameBytes<HoldFrame>);
     write_hold_frame(acks.get_hold_time());
     write_intermediate_ack();

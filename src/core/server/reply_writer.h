@@ -107,6 +107,8 @@ class ReplyWriter {
   void send_mtu_reply(const MtuProbeFrame& probe);
   /// Sends `token` on the path of `batch`. No reply is open.
   void send_path_challenge(ServerConnection& connection, const ReceivedBatch& batch, std::uint64_t token);
+  /// Draws a packet from the client, with a challenge of its current path. No reply is open afterwards.
+  void request_packet(ServerConnection& connection);
 
   Refusal describe_refusal(RefusalReason reason) const;
 
@@ -142,6 +144,8 @@ class ReplyWriter {
   void write_outcome(SideEntry& entry, bool is_polled);
   void begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes);
   void begin_batch();
+  /// Sends `token` to the present address of `connection`.
+  void send_challenge(ServerConnection& connection, std::uint64_t token);
   /// Requires that no run is open.
   void begin_datagram();
   /// Ends the open run, and makes room for `byte_count` bytes, if need be in a new datagram.

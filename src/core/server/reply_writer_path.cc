@@ -33,13 +33,20 @@ void ReplyWriter::send_path_challenge(ServerConnection& connection, const Receiv
   Channel& channel = connection.channel;
   const Address address = std::exchange(channel.address, batch.source);
   const LocalAddress local_address = std::exchange(channel.local_address, batch.destination);
+  send_challenge(connection, token);
+  channel.address = address;
+  channel.local_address = local_address;
+}
+
+// The token of a new path is random, so the response to this one moves nothing.
+void ReplyWriter::request_packet(ServerConnection& connection) { send_challenge(connection, 0); }
+
+void ReplyWriter::send_challenge(ServerConnection& connection, std::uint64_t token) {
   begin_reply(connection);
   writer_.append_frame<PathChallengeFrame>(token);
   write_intermediate_ack();
   writer_.end_batch(context_.clock->get_time());
   connection_ = nullptr;
-  channel.address = address;
-  channel.local_address = local_address;
 }
 
 }  // namespace crpc::detail

@@ -256,8 +256,10 @@ bool CallQueue::try_add_acknowledgement(Binding& binding, std::uint64_t sequence
 }
 
 void CallQueue::log_acknowledgements() {
-  for (auto& [connection_id, binding] : bindings_)
+  for (auto& [connection_id, binding] : bindings_) {
     try_add_acknowledgement(binding, socket_.find_acknowledged_sequence(connection_id));
+    socket_.request_watermark(connection_id);
+  }
   finish_batch();
 }
 

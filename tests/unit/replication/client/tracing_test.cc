@@ -29,6 +29,12 @@ double sum_series(const std::string& metrics, std::string_view filter) {
 
 class ShardedTracingTest : public ShardedTest {
  protected:
+  /// It outlasts a commit for which a held call is deferred.
+  void start_cluster_with_long_election_timeout() {
+    testing::ClusterOptions options;
+    options.replica.election_timeout = 120ms;
+    start_cluster(options);
+  }
   /// Runs one command whose commit takes `commit_duration`.
   void run_slow_commit(Duration commit_duration, std::size_t request_bytes = 0) {
     const Session session = connect_shard();
@@ -43,11 +49,11 @@ class ShardedTracingTest : public ShardedTest {
 };
 
 TEST_F(ShardedTracingTest, SlowCommitIsNamedByThePrimary) {
-  start_cluster();
+  start_cluster_with_long_election_timeout();
   for (const std::size_t request_bytes : {0, 20'000}) {
-    run_slow_commit(30ms, request_bytes);
+    run_slow_commit(75ms, request_bytes);
     const SlowCall incoming = find_slow_command(get_primary());
-    EXPECT_GT(incoming.get_duration(CallStage::kCommit), 29ms);
+    EXPECT_GT(incoming.get_duration(CallStage::kCommit), 74ms);
     EXPECT_LT(incoming.get_latency() - incoming.get_duration(CallStage::kCommit), 1ms);
     const SlowCall outgoing = find_slow_command(client_);
     EXPECT_GT(outgoing.get_duration(CallStage::kDeferred), 24ms);
@@ -65,8 +71,8 @@ TEST_F(ShardedTracingTest, CommitOfAHeldCallIsNamed) {
 
 // The client asks the backups for a newer epoch, and they defer their answers for much longer than the call.
 TEST_F(ShardedTracingTest, LongPollsCountAsNoLatency) {
-  start_cluster();
-  run_slow_commit(30ms);
+  start_cluster_with_long_election_timeout();
+  run_slow_commit(75ms);
   simulation_.run_for(1s);
   const Statistics statistics = client_.get_endpoint().get_statistics();
   const auto list_methods = [](const Statistics& source) {
@@ -76,8 +82,8 @@ TEST_F(ShardedTracingTest, LongPollsCountAsNoLatency) {
   };
   EXPECT_THAT(list_methods(statistics), ::testing::ElementsAre(kWholeBankMethod));
   const std::string metrics = format_prometheus(statistics);
-  EXPECT_NEAR(sum_series(metrics, "crpc_call_latency_seconds_sum"), 0.035, 0.01);
-  EXPECT_NEAR(sum_series(metrics, "crpc_peer_latency_seconds_sum"), 0.035, 0.01);
+  EXPECT_NEAR(sum_series(metrics, "crpc_call_latency_seconds_sum"), 0.08, 0.01);
+  EXPECT_NEAR(sum_series(metrics, "crpc_peer_latency_seconds_sum"), 0.08, 0.01);
   EXPECT_NEAR(sum_series(metrics, R"(phase="deferred")"), 0.03, 0.01);
   for (Node* replica : list_replicas()) {
     EXPECT_THAT(list_methods(replica->get_endpoint().get_statistics()),
