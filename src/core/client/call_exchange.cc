@@ -75,7 +75,7 @@ DetachedCall& CallExchange::detach_call(std::uint64_t sequence, bool keeps_reque
 }
 
 void CallExchange::set_state(DetachedCall& call, CallState state) {
-  if (call.state == CallState::kPending) poller_.remove_call();
+  if (call.state == CallState::kPending) poller_.remove_call(call);
   transfers_.stop_transfer(call);
   if (state > CallState::kPushing && !needs_request(call)) call.message = {};
   const bool was_deferred = call.is_deferred();

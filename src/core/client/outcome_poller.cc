@@ -10,17 +10,19 @@ constexpr Duration kMaxPolledHandlerTime = std::chrono::milliseconds(10);
 
 void OutcomePoller::add_call(DetachedCall& call, TimePoint now) {
   ++pending_count_;
+  long_poll_count_ += is_long_poll(call.method) ? 1 : 0;
   if (call.pending_time == TimePoint{} || call.is_completed) call.pending_time = now;
   if (call.is_completed) min_cancel_time_ = std::min(min_cancel_time_, now);
   change_time_ = now;
 }
 
 void OutcomePoller::record_outcome(const DetachedCall& call, TimePoint now) {
+  change_time_ = now;
+  if (is_long_poll(call.method)) return;
   // One slow handler among fast ones must not postpone the POLL for the next lost outcome.
   const Duration limit =
       std::min<Duration>(2 * handler_time_ + std::chrono::microseconds(50), kMaxPolledHandlerTime);
   handler_time_ += (std::min(now - call.pending_time, limit) - handler_time_) / 8;
-  change_time_ = now;
 }
 
 bool OutcomePoller::settle_poll(bool is_lost) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/stage_divider.h"
 #include "core/client/call.h"
 #include "core/client/packet_builder.h"
 
@@ -16,7 +17,10 @@ class OutcomePoller {
 
   /// `call` enters CallState::kPending.
   void add_call(DetachedCall& call, TimePoint now);
-  void remove_call() { is_expedited_ &= --pending_count_ > 0; }
+  void remove_call(const DetachedCall& call) {
+    is_expedited_ &= --pending_count_ > 0;
+    long_poll_count_ -= is_long_poll(call.method) ? 1 : 0;
+  }
   /// A caller awaits the next outcomes as part of a burst on a lossy path, so the timer's margin is shorter.
   void expedite_poll() { is_expedited_ = true; }
   /// `call` was pending at some time.
@@ -31,6 +35,8 @@ class OutcomePoller {
   /// Returns when run_timer next has work.
   TimePoint get_timer_time(Duration probe_timeout) const {
     if (pending_count_ == 0 || is_timer_due_) return TimePoint::max();
+    if (long_poll_count_ == pending_count_)
+      return std::max(change_time_, poll_time_ + get_backoff()) + std::max(probe_timeout, kLongPollInterval);
     const Duration margin = is_expedited_ ? probe_timeout / kExpeditedMarginDivisor : probe_timeout;
     return std::max(change_time_ + handler_time_ * 3 / 2 + margin,
                     poll_time_ + get_backoff() + probe_timeout);
@@ -56,6 +62,8 @@ class OutcomePoller {
 
  private:
   static constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
+  /// The outcome of a long poll is not due at any time, and its caller has asked a second server too.
+  static constexpr Duration kLongPollInterval = std::chrono::milliseconds(40);
   static constexpr int kExpeditedMarginDivisor = 8;
   /// A gap shortens the backoff but does not skip it: behind a very short queue, the reply to a POLL can
   /// displace a pulled fragment, and so cause the next gap.
@@ -68,6 +76,8 @@ class OutcomePoller {
   Duration get_backoff() const { return std::min((poll_time_ - change_time_) / 2, kMaxBackoff); }
 
   std::size_t pending_count_ = 0;
+  /// Those of `pending_count_` for which is_long_poll is true.
+  std::size_t long_poll_count_ = 0;
   bool has_more_outcomes_ = false;
   bool has_missing_reply_ = false;
   bool is_timer_due_ = false;

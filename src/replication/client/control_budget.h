@@ -42,10 +42,13 @@ class ControlBudget {
   Duration scale_tick_interval(Duration min_interval) const {
     return std::max(min_interval, ticking_resolver_count_ * kIntervalPerResolver);
   }
-  /// Returns false if another shard has just refreshed its connections to the backups.
-  bool try_start_refresh(TimePoint now) {
+  /// Returns false if another shard has just refreshed its connections to the backups. A thread whose
+  /// datagrams have waited for `receive_delay` is behind, and spreads its `shard_count` shards more widely.
+  bool try_start_refresh(std::size_t shard_count, Duration receive_delay, TimePoint now) {
     if (now < refresh_time_) return false;
-    refresh_time_ = now + kMinRefreshGap;
+    const Duration round = receive_delay > kMaxIdleReceiveDelay ? kBusyRefreshRound : Duration::zero();
+    refresh_time_ =
+        now + std::clamp(round / static_cast<std::int64_t>(shard_count), kMinRefreshGap, kMaxRefreshGap);
     return true;
   }
 
@@ -53,6 +56,9 @@ class ControlBudget {
   static constexpr Duration kIntervalPerWatchedShard = std::chrono::milliseconds(8);
   static constexpr Duration kIntervalPerResolver = std::chrono::microseconds(20);
   static constexpr Duration kMinRefreshGap = std::chrono::milliseconds(20);
+  static constexpr Duration kMaxRefreshGap = std::chrono::seconds(1);
+  static constexpr Duration kBusyRefreshRound = std::chrono::seconds(20);
+  static constexpr Duration kMaxIdleReceiveDelay = std::chrono::milliseconds(2);
 
   std::int64_t watched_shard_count_ = 0;
   std::int64_t ticking_resolver_count_ = 0;

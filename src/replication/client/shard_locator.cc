@@ -33,8 +33,8 @@ constexpr int kLookupsPerWatch = 8;
 constexpr Duration kFirstRefreshDelay = std::chrono::milliseconds(800);
 /// After a change of the location or a failed refresh, a backup may lack a connection.
 constexpr Duration kReconnectDelay = std::chrono::seconds(5);
-/// A connection stays valid for half of the server's idle_timeout, by default 30 s.
-constexpr Duration kRefreshInterval = std::chrono::seconds(25);
+/// A server drops a connection after its idle_timeout, by default 60 s.
+constexpr Duration kRefreshInterval = std::chrono::seconds(40);
 
 }  // namespace
 
@@ -209,7 +209,9 @@ void ShardLocator::hasten_refresh(Duration max_delay) {
 }
 
 void ShardLocator::record_use(TimePoint now) {
-  if (now < refresh_time_ || !location_ || !get_budget().try_start_refresh(now)) return;
+  if (now < refresh_time_ || !location_ ||
+      !get_budget().try_start_refresh(registry_->locators.size(), now - loop_.get_receive_horizon(), now))
+    return;
   refresh_time_ = now + kRefreshInterval;
   refresh_backups();
 }

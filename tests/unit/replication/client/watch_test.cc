@@ -91,6 +91,31 @@ TEST_F(WatchTest, ConnectionsToOneShardShareAWatch) {
   for (const TrackedCall& call : calls_) expect_success(call);
 }
 
+TEST_F(WatchTest, WaitingWatchDrawsFewPolls) {
+  start_cluster({.replica = {.election_timeout = 500ms}});
+  const Session session = connect_shard();
+  get_primary().pause();
+  const Statistics& statistics = client_.get_endpoint().get_statistics();
+  const std::uint64_t earlier_count = statistics.polls_sent;
+  submit_command(session);
+  simulation_.run_for(200ms);
+  EXPECT_LE(statistics.polls_sent - earlier_count, 2 * (kReplicaCount - 1));
+}
+
+TEST_F(WatchTest, ClientThatIsBehindConnectsToTheBackupsSlowly) {
+  constexpr std::uint32_t kShardCount = 20;
+  start_cluster({.shard_count = kShardCount});
+  const auto count_handshakes = [&](Duration cpu_per_datagram) {
+    BankWorkload workload(simulation_, get_machines().get_seeds(), kBankService, kShardCount,
+                          {.client_count = 1, .node = {.hardware = {.cpu_per_datagram = cpu_per_datagram}}});
+    simulation_.run_for(2s);
+    workload.stop_submitting();
+    return workload.get_clients()[0]->get_endpoint().get_statistics().handshakes_completed;
+  };
+  EXPECT_GE(count_handshakes(0ms), kReplicaCount * kShardCount);
+  EXPECT_LT(count_handshakes(2ms), 2 * kShardCount);
+}
+
 TEST_F(WatchTest, IdleConnectionFollowsThePrimaryThatAnotherHasFound) {
   start_cluster();
   const std::vector<Session> sessions = connect_sessions(2);
@@ -143,8 +168,8 @@ TEST_F(WatchTest, RareCallsNeedFewOtherDatagrams) {
   }
   simulation_.run_for(10ms);
   for (const TrackedCall& call : calls_) expect_success(call);
-  // Each backup's connection is renewed twice in this minute.
-  EXPECT_EQ(statistics.call_datagrams_sent - earlier_count, kCallCount + 4);
+  // Each backup's connection is renewed once in this minute.
+  EXPECT_EQ(statistics.call_datagrams_sent - earlier_count, kCallCount + 2);
 }
 
 TEST_F(WatchTest, TakeoverOnASlowPathNeedsOneWatchAndNoDatagramForTheRelease) {
