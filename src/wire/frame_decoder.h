@@ -118,6 +118,8 @@ bool validate_client_frames(ByteView bytes, Visitor visit_request) {
 /// What the frames of a server's datagram say about the datagram itself.
 struct ReplySummary {
   Duration hold_duration{};
+  /// The part of `hold_duration` that is no queue, as far as the server has stated that.
+  Duration commit_duration{};
   bool is_closed = false;
 };
 
@@ -129,7 +131,7 @@ inline std::optional<ReplySummary> validate_server_frames(ByteView bytes) {
     if constexpr (requires { typename Frame::Entry; })
       is_valid &= decode_entries(frame, [](const AnswerEntry& /*entry*/) {});
     if constexpr (Frame::kType == FrameType::kHold)
-      summary.hold_duration = kTick * std::int64_t{frame.hold_ticks};
+      summary.commit_duration = std::exchange(summary.hold_duration, kTick * std::int64_t{frame.hold_ticks});
     summary.is_closed |= Frame::kType == FrameType::kClose;
   };
   return decode_server_frames(bytes, validate_frame) && is_valid ? std::optional(summary) : std::nullopt;

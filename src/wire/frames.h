@@ -164,6 +164,7 @@ struct TimingFrame {
 };
 
 /// The ack of this datagram has waited this long for held calls. If it acknowledges nothing, it still waits.
+/// Of two such frames, the first states the part of that wait which further calls would not lengthen.
 struct HoldFrame {
   static constexpr FrameType kType = FrameType::kHold;
   WireInteger<3> hold_ticks;

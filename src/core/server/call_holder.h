@@ -54,6 +54,9 @@ class CallHolder {
   virtual void finish_batch() = 0;
   /// Follows AnswerSignal::raise_signal. Only it may call answer_call and abort_call.
   virtual void send_answers() = 0;
+  /// Returns how long the layer would need for all held calls of the server, if nothing but its own work
+  /// delayed them. Clients add slots only for a wait that this does not explain.
+  virtual Duration get_backlog() const { return Duration::max(); }
   /// A connection that has had a held call has ended, and runs no further call. Unless `is_final`, its client
   /// may still ask another server for the outcomes from `acknowledged_sequence` on. Its held calls still need
   /// answer_call or abort_call.

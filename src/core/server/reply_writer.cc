@@ -18,6 +18,15 @@ constexpr double kIncastHoldFraction = 1.0 / 16;
 /// A POLL takes no part of the congestion window, so its reply is short.
 constexpr std::uint64_t kMaxDatagramsPerPoll = 4;
 
+/// Returns the part of `hold_duration` that further calls would not lengthen. The backlog over the hold is
+/// the utilization of `holder`, which has no queue below a half (journal/commit-slots.md).
+Duration compute_commit_duration(const CallHolder* holder, Duration hold_duration) {
+  // A shorter one would not change a session's slots.
+  constexpr Duration kMinCommitDuration = std::chrono::microseconds(50);
+  if (holder == nullptr || hold_duration < kMinCommitDuration) return Duration::zero();
+  return std::min(hold_duration, 2 * (hold_duration - std::min(holder->get_backlog(), hold_duration)));
+}
+
 }  // namespace
 
 void ReplyWriter::begin_reply(ServerConnection& connection) {
@@ -110,9 +119,14 @@ bool ReplyWriter::write_queued_acks(AckQueue& acks, const PacketAck& current_ack
     return true;
   }
   for (;; open_next_datagram()) {
-    reserve_bytes(kFrameBytes<HoldFrame>);
     const PacketAck ack = acks.take_ready_ack();
-    if (ack.hold_time != TimePoint::max()) write_hold_frame(ack.hold_time);
+    const bool is_held = ack.hold_time != TimePoint::max();
+    const Duration commit_duration =
+        is_held ? compute_commit_duration(connection_->held_calls->holder, now - ack.hold_time)
+                : Duration::zero();
+    reserve_bytes((commit_duration > Duration::zero() ? 2 : 1) * kFrameBytes<HoldFrame>);
+    if (commit_duration > Duration::zero()) write_hold_frame(now - commit_duration);
+    if (is_held) write_hold_frame(ack.hold_time);
     write_ack_header(ack, now);
     if (!acks.has_ready_ack()) return true;
   }
