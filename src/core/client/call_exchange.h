@@ -46,11 +46,12 @@ class CallExchange {
   /// Call it before the first call. `resolver` outlives the exchange, and knows it by `connection_id`.
   void attach_resolver(CallResolver& resolver, std::uint64_t connection_id) {
     resolver_ = &resolver;
-    releases_.extend_delay();
     connection_id_ = connection_id;
   }
   /// `tracker` sees the later successes.
   void set_success_tracker(std::shared_ptr<SuccessTracker> tracker) { success_tracker_ = std::move(tracker); }
+  /// For a connection to a replica that asks for the watermark when it needs it.
+  void extend_watermark_delay() { releases_.extend_delay(); }
   bool has_resolver() const { return resolver_ != nullptr; }
   void set_max_unsent_bytes(std::size_t byte_count) { max_unsent_bytes_ = byte_count; }
   /// True if a call travels in the flow of small calls, and not as a transfer.

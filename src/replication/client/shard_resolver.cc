@@ -614,6 +614,8 @@ void ShardResolver::handle_open_result(std::uint64_t connection_id, Connection& 
     connection.state = ConnectionState::kOpen;
     set_tick_time(std::min(tick_time_, loop_.get_time() + kTickInterval));
     connection.replicated_methods = response->replicated_methods;
+    // A replica of a release without this field never asks for the watermark.
+    if (response->locations) connection.core->find_exchange()->extend_watermark_delay();
     connection.core->find_exchange()->set_admission_paused(false);
     set_connecting(false);
     refusal_reason_.clear();

@@ -47,12 +47,41 @@ class DatagramCountTest : public ShardLoadFixture {
   }
 };
 
-TEST_F(DatagramCountTest, RareCallTakesOneExchangeWithOneBackup) {
+TEST_F(DatagramCountTest, RareCallTakesAtMostEightDatagrams) {
   simulation.set_default_link({.faults = {.loss = 0.01}});
   start_shard();
-  start_load(148, 770);
-  simulation.run_for(1s);
-  EXPECT_LT(count_datagrams(3s).with_replicas, 5.2);
+  start_load(592, 770);
+  simulation.run_for(4s);
+  const DatagramsPerCall counts = count_datagrams(3s);
+  EXPECT_LT(counts.with_clients, 2.7);
+  EXPECT_LT(counts.with_replicas, 5.3);
+}
+
+TEST_F(DatagramCountTest, SlowCommitIsOneExchangeWithTheClient) {
+  start_shard();
+  for (const std::size_t index : {0U, 1U})
+    simulation.set_link(get_node(wait_for_primary()), get_backup(index), {.latency = 12ms});
+  start_load(20, 100);
+  simulation.run_for(3s);
+  EXPECT_LT(count_datagrams(2s).with_clients, 2.3);
+  EXPECT_GT(get_latency(0.5), 12ms);
+}
+
+TEST_F(DatagramCountTest, TransferDoesNotWaitForAStalledCommit) {
+  constexpr MethodId kUploadMethod = 9;
+  configure_replica = [](ListReplica& application) {
+    application.replica.get_server().register_method(kUploadMethod,
+                                                     [](ServerCall call) { call.respond(as_bytes("done")); });
+  };
+  start_shard();
+  ASSERT_EQ(append_item("a"), "1");
+  for (const std::size_t index : {0U, 1U}) get_backup(index).pause();
+  const auto outcome = start_call(session, kAppendMethod, "b");
+  simulation.run_for(10ms);
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_EQ(call_method(session, kUploadMethod, std::string(100'000, 'x')), "done");
+  EXPECT_LT(simulation.get_time() - start_time, 5ms);
+  EXPECT_EQ(*outcome, "");
 }
 
 TEST_F(DatagramCountTest, CommitsDoNotWaitForTheSlowerBackup) {
