@@ -84,7 +84,9 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Two disks on old snapshots outvoted a replica that lagged](two-old-snapshots-undetected.md)
 - [A shard is healthy although its backups cannot reach each other](backups-cut-apart-reported-healthy.md)
 - [Large completion records made a shard refuse every command](exited-old-clients-block-all-commands.md)
-- [Open: an extra shard of a recreated service starts empty](extra-shard-starts-empty.md)
+- [An extra shard of a recreated service started empty](extra-shard-starts-empty.md)
+- [A rolled-back store restarted a finished move](rollback-restarts-finished-move.md)
+- [The TLS key log was readable by every user](tls-key-log-world-readable.md)
 - [A large command that failed made its client report a rollback](failed-large-command-reports-rollback.md)
 - [Each refresh of a long list of host names stalled the client's thread](host-list-refresh-stalls-client.md)
 - [One IPv6 replica stops an IPv4 client at the next takeover](ipv6-backup-stalls-ipv4-client.md)

@@ -20,6 +20,13 @@ Duration get_retry_interval(const ConsensusOptions& options, int attempt_count) 
   return std::min(kMaxPollInterval, options.election_timeout * (attempt_count < kQuickAttemptCount ? 1 : 5));
 }
 
+/// A move starts only with an epoch, so `stored` continues a record from before `known`, whatever its
+/// revision.
+bool restarts_move(const ShardRecord& known, const ShardRecord& stored) {
+  return known.cluster_id == stored.cluster_id && known.epoch == stored.epoch &&
+         known.revision < stored.revision && !is_moving(known) && is_moving(stored);
+}
+
 }  // namespace
 
 const ShardRecord* RecordClient::get_current_record() const {
@@ -93,6 +100,7 @@ bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {
   if (is_same_cluster && get_version(*record) <= get_version(*record_)) return false;
   // A swap can land on a restored record although the store has lost a later epoch, so it changes no members.
   if (is_same_cluster && record->store_id != reply.store_id && record->epoch == record_->epoch) return false;
+  if (record_ && restarts_move(*record_, *record)) return false;
   record_ = *record;
   swap_ids_.clear();
   swap_error_.clear();
@@ -141,6 +149,10 @@ std::string RecordClient::explain_outdated_store(const RecordVersion& known_vers
   if (record_ && record_->epoch > 0 && get_version(*record_) == get_version(*stored_record_) &&
       *record_ != *stored_record_)
     return fmt::format("the store is outdated: it has written revision {} twice", record_->revision);
+  if (record_ && restarts_move(*record_, *stored_record_)) {
+    return fmt::format("the store is outdated: revision {} has a move that revision {} has finished",
+                       stored_record_->revision, record_->revision);
+  }
   if (known_version.epoch == 0 || get_version(*stored_record_) >= known_version) {
     if (stored_record_->store_id == store_id_) return {};
     return fmt::format(

@@ -81,6 +81,25 @@ TEST_F(MoveTest, LateTakeoverOnARecordFromBeforeTheMoveCreatesNoPrimary) {
   EXPECT_THAT(get_status(kB).refusal_reason, HasSubstr("the store is outdated"));
 }
 
+TEST_F(MoveTest, RolledBackStoreDoesNotRestartAFinishedMove) {
+  start_shard();
+  move_shard(kA, kB, kD);
+  wait_for_record(/*has_next_members=*/true);
+  ShardRecord moving = get_stored_record();
+  wait_until([&] { return get_consensus(kA).get_record()->members == moving.next_members; });
+  moving.revision += 10;  // The operator has written the record since the rollback.
+  split_network({kA, kC}, {kB, kD});
+  for (const std::size_t node_index : {kB, kD}) shard->get_store().set_reachable(node_index, false);
+  shard->get_store().overwrite_records(kService, {moving});
+  run_for(seconds(3));
+  const std::uint64_t commit_count = count_commits();
+  EXPECT_EQ(get_consensus(kA).get_record()->members, moving.next_members);
+  EXPECT_THAT(get_status(kA).store_error, HasSubstr("the store is outdated"));
+  shard->get_process(kA)->submit_command(8);
+  run_for(milliseconds(100));
+  EXPECT_EQ(count_commits(), commit_count);
+}
+
 TEST_F(MoveTest, RolledBackStoreAllowsNoColdStartOnTheOldDirectories) {
   options.has_disks = true;
   start_shard();
