@@ -178,7 +178,8 @@ std::vector<ShardRecord> make_initial_records(ClusterId cluster_id,
                        .shard_index = static_cast<std::uint32_t>(records.size()),
                        .shard_count = static_cast<std::uint32_t>(shards.size()),
                        .revision = 1,
-                       .addresses = addresses});
+                       .addresses = addresses,
+                       .is_commit_final = shards.size() > 1});
   }
   return records;
 }
