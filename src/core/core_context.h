@@ -10,6 +10,7 @@
 #include "core/congestion/bulk_delay_controller.h"
 #include "core/congestion/link_meter.h"
 #include "core/congestion/pull_pacer.h"
+#include "core/connection/answer_delay_log.h"
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
 #include "core/recovery/burst_tracker.h"
@@ -110,6 +111,7 @@ class CoreContext {
   DatagramSink& sink;
   SourcePortPool source_ports;
   PathErrorLog path_errors;
+  AnswerDelayLog answer_delays;
   Address listen_address;
   /// Gives Hello::client_id. The ConnectionPool draws it, and the threads of a Client all take that of the
   /// first.

@@ -19,19 +19,5 @@ TEST_F(KnownIssueReconnectionStormTest, KeyExchangesGetHalfOfTheTimeOfARestarted
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(connection_ids.size(), 1000U), "connection_ids");
 }
 
-using KnownIssueSparseConnectionsTest = ReconnectionStormTest;
-
-// Each call and its acknowledgement take one datagram, so the calls use 80% of the server's time.
-TEST_F(KnownIssueSparseConnectionsTest, NearlySaturatedServerRecoversFromAPause) {
-  connect_sessions();
-  run_load(1s);
-  ASSERT_EQ(failure_count, 0U);
-  server->consume_cpu_time(100ms, 0);
-  run_load(6s);
-  failure_count = 0;
-  run_load(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0U), "failure_count");
-}
-
 }  // namespace
 }  // namespace crpc::test

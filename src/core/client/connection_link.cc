@@ -61,7 +61,15 @@ inline void ConnectionLink::handle_ack(const AckHeader& ack, std::uint64_t packe
     const bool is_bulk = recovery.get_acked_class() == TrafficClass::kBulk;
     context_.pull_pacer.record_batch(is_bulk && context_.client_bulk_delay.get_byte_count() > 0, queue_delay);
     if (is_bulk) context_.client_bulk_delay.record_batch(connection_id_, queue_delay, now);
-    liveness_.record_new_ack(ack_delay);
+    std::optional<Duration> server_delay;
+    if (ack_delay) server_delay = *ack_delay - std::min(*ack_delay, hold_duration);
+    // A byte range also waits behind its own batch.
+    if (server_delay && !is_bulk) {
+      context_.answer_delays.record_answer(
+          channel.address, arrival_time - send_time - hold_duration - recovery.get_rtt().get_base_rtt(),
+          *server_delay, arrival_time);
+    }
+    liveness_.record_new_ack(server_delay);
     exchange.get_shedder().record_socket_delay(queue_delay, send_time, now);
   }
   liveness_.record_datagram();
@@ -162,6 +170,8 @@ void ConnectionLink::run_timers(TimePoint receive_horizon, TimePoint now) {
   }
   if (receive_horizon >= recovery.get_loss_time()) detect_losses(receive_horizon);
   exchange.run_timers(receive_horizon, recovery.get_probe_timeout());
+  if (receive_horizon >= recovery.get_probe_time())
+    liveness_.defer_probe(channel.address, receive_horizon, now);
 }
 
 TimePoint ConnectionLink::get_next_timeout(bool is_validated, TimePoint now) const {

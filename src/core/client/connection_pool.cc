@@ -372,13 +372,20 @@ void ConnectionPool::run_peer_timers(TimePoint now) {
   }
 }
 
-void ConnectionPool::handle_reset(ByteView datagram, const Address& source, TimePoint now) {
+void ConnectionPool::handle_reset(ByteView datagram, const Address& source, TimePoint arrival_time,
+                                  TimePoint now) {
   const auto* reset = open_authenticated<Reset>(datagram);
   if (reset == nullptr) return;
   const auto entry = local_ids_.find(reset->connection_id);
   if (entry == local_ids_.end()) {
     ++context_.statistics.datagrams_stale;
   } else if (ClientConnection* connection = find_connection(entry->second)) {
+    if (const ConnectionLink& link = *connection->find_link(); link.recovery.is_reset_current(*reset)) {
+      // A RESET states no delay, so all of it counts as the server's.
+      const Duration delay = arrival_time - link.recovery.get_send_time(reset->packet_number) -
+                             link.recovery.get_rtt().get_base_rtt();
+      context_.answer_delays.record_answer(link.channel.address, delay, delay, arrival_time);
+    }
     connection->handle_reset(*reset, source, now);
     update_connection(*connection, now);
   }

@@ -82,6 +82,20 @@ TimePoint Liveness::get_keepalive_time(bool is_retiring, bool has_unanswered_req
   return recovery_->get_acked_send_time() + std::min(validity_period_ / 2, max_interval);
 }
 
+void Liveness::defer_probe(const Address& server, TimePoint receive_horizon, TimePoint now) {
+  const AnswerDelayLog::Delay delay = context_.answer_delays.find_delay(server, now);
+  Duration deferral = delay.compute_deferral(recovery_->get_probe_count() + 1);
+  // A call must survive its losses after a single stall, and after a link's queue has ended at once.
+  deferral = std::min(deferral, std::max(recovery_->get_max_wait(),
+                                         delay.is_lasting ? 2 * delay.server_duration : Duration::zero()));
+  if (const Duration lag = now - receive_horizon; lag >= AnswerDelayLog::kMinDelay)
+    deferral = std::max(deferral, lag / 2);
+  if (deferral == Duration::zero() || recovery_->get_last_send_time() == TimePoint::max()) return;
+  const TimePoint time =
+      recovery_->get_last_send_time() + std::min(deferral, validity_period_ / kProbesPerValidityPeriod);
+  if (time > receive_horizon) recovery_->defer_probe(time);
+}
+
 // A server can hold far more sparse connections than it could answer every few milliseconds. Such a
 // connection therefore probes no more often than it sends otherwise, except that a call gets several probes
 // in its timeout.

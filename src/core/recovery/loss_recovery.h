@@ -54,6 +54,9 @@ class LossRecovery {
   /// `max_interval`.
   void schedule_probe(TimePoint now, Duration backoff, Duration max_interval);
 
+  /// The probe timeout has expired, but the probe waits until `time`, which counts as silence too.
+  void defer_probe(TimePoint time) { silence_duration_ += time - std::exchange(probe_time_, time); }
+
   void record_handshake_rtt(Duration rtt, TimePoint now) { rtt_.record_handshake_rtt(rtt, now); }
 
   /// Starts to load what handle_ack needs from outside this object.

@@ -1,13 +1,11 @@
 // See journal/bugs/reconnections-collapse-a-shard.md.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/replication/client/sharded_fixture.h"
 
 namespace crpc::replication::test {
 namespace {
 
-class KnownIssueShardCollapseTest : public ShardedTest {
+class ShardCollapseTest : public ShardedTest {
  protected:
   std::size_t count_commands_during(Duration duration) {
     const std::size_t earlier_count = cluster_->get_commands()[0].size();
@@ -17,7 +15,7 @@ class KnownIssueShardCollapseTest : public ShardedTest {
 };
 
 // A replica answers 1,000 datagrams per second. 100 clients start gradually, and make 250 calls per second.
-TEST_F(KnownIssueShardCollapseTest, SlowReplicasRecoverFromAHandover) {
+TEST_F(ShardCollapseTest, SlowReplicasRecoverFromAHandover) {
   simulation_.set_default_link({.latency = 1ms});
   start_cluster({.replica = {.election_timeout = 500ms},
                  .hardware = {.cpu_per_datagram = 500us, .cpu_per_sent_datagram = 500us}});
@@ -35,7 +33,7 @@ TEST_F(KnownIssueShardCollapseTest, SlowReplicasRecoverFromAHandover) {
   ASSERT_GE(count_commands_during(2s), 400U);
   cluster_->start_handover(0);
   simulation_.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_commands_during(2s), 400U), "count_commands_during");
+  EXPECT_GE(count_commands_during(2s), 400U);
 }
 
 }  // namespace

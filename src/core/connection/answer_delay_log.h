@@ -1,0 +1,83 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "crpc/address.h"
+#include "crpc/types.h"
+
+namespace crpc::detail {
+
+/// The servers whose latest answer to an endpoint was late. A probe or HELLO that follows its predecessor
+/// sooner than such an answer takes only lengthens the queue that delays it. All connections to an address
+/// share the entry, because a new or rarely used one has no recent round-trip time (journal/late-answers.md).
+class AnswerDelayLog {
+ public:
+  /// A shorter delay is not late. The PTO covers it.
+  static constexpr Duration kMinDelay = std::chrono::milliseconds(4);
+
+  struct Delay {
+    /// Returns how long the latest of `unanswered_count` datagrams waits for its answer. The queue may have
+    /// grown since the measurement. One that overflows cannot grow, so each further datagram doubles the
+    /// wait.
+    Duration compute_deferral(std::uint32_t unanswered_count) const {
+      return is_lasting ? std::min(duration * (1 << std::min(unanswered_count, 16U)), 2 * kMaxDelay)
+                        : std::min(2 * duration, kMaxStallDeferral);
+    }
+
+    Duration duration{};
+    /// The part of `duration` that the datagram spent in the server.
+    Duration server_duration{};
+    /// A datagram that left after one late answer has drawn another, so the cause is no single stall.
+    bool is_lasting = false;
+  };
+
+  /// `server` has answered a datagram at `now`, `delay` later than it could have without queues.
+  /// `server_delay` of that was in the server.
+  void record_answer(const Address& server, Duration delay, Duration server_delay, TimePoint now) {
+    if (delay >= kMinDelay) [[unlikely]] {
+      record_late_answer(server, std::min(delay, kMaxDelay), server_delay, now);
+    } else if (!entries_.empty()) [[unlikely]] {
+      entries_.erase(server);
+    }
+  }
+
+  /// Returns zero unless the latest answer of `server` was late and is recent.
+  Delay find_delay(const Address& server, TimePoint now) const {
+    const auto entry = entries_.find(server);
+    return entry != entries_.end() && now < entry->second.expiry_time ? entry->second.delay : Delay{};
+  }
+
+ private:
+  static constexpr Duration kMaxDelay = std::chrono::seconds(1);
+  static constexpr Duration kMaxStallDeferral = std::chrono::milliseconds(200);
+  /// A delay applies for this many times as long as the answers have been late, up to kMaxLifetime.
+  static constexpr int kLifetimeFactor = 4;
+  static constexpr Duration kMaxLifetime = std::chrono::seconds(10);
+
+  struct Entry {
+    Delay delay;
+    /// Of the first and of the latest of the consecutive late answers.
+    TimePoint first_answer_time;
+    TimePoint last_answer_time;
+    TimePoint expiry_time;
+  };
+
+  void record_late_answer(const Address& server, Duration delay, Duration server_delay, TimePoint now) {
+    if (now >= purge_time_) {
+      std::erase_if(entries_,
+                    [&](const auto& pair) { return pair.second.last_answer_time + kMaxLifetime <= now; });
+      purge_time_ = now + kMaxLifetime;
+    }
+    Entry& entry = entries_.try_emplace(server, Entry{{}, now, now, now}).first->second;
+    entry.delay = {delay, std::min(server_delay, delay), now - delay >= entry.first_answer_time};
+    entry.last_answer_time = now;
+    entry.expiry_time =
+        now + std::min(kLifetimeFactor * (now - entry.first_answer_time + delay), kMaxLifetime);
+  }
+
+  std::map<Address, Entry> entries_;
+  TimePoint purge_time_;
+};
+
+}  // namespace crpc::detail
