@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "wire/datagram.h"
 #include "wire/frames.h"
