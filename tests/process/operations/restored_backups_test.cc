@@ -152,9 +152,18 @@ TEST_F(RestoredBackupTest, ReplicaOfAnotherShardStopsAShardThatStartsFromARolled
   // A link keeps the inode, as a snapshot of the disk does.
   const std::string path = directory.get_path("store/bank/shard-00000");
   std::filesystem::create_hard_link(path, directory.get_path("snapshot"));
-  start_replicas();
-  wait_until_healthy();
-  for (std::size_t index = 3; index < 6; ++index) start_replica(addresses[index]);
+  for (const std::string& address : addresses) start_replica(address);
+  const auto wait_until_both_healthy = [&] {
+    wait_for_status([&](const nlohmann::json& shard) {
+      return shard["is_healthy"] &&
+             run_with_key("cluster status", "--json").parse_json()["shards"][1]["is_healthy"];
+    });
+  };
+  wait_until_both_healthy();
+  // A replica reads the other shards' records when it starts.
+  replicas.erase(addresses[5]);
+  start_replica(addresses[5]);
+  wait_until_both_healthy();
   run_load();
   for (std::size_t index = 0; index < 3; ++index) replicas.erase(addresses[index]);
   std::filesystem::rename(directory.get_path("snapshot"), path);
