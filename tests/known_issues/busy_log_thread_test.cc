@@ -2,104 +2,12 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "unit/replication/service/shard_fixture.h"
+#include "unit/replication/service/busy_log_thread_fixture.h"
 
 namespace crpc::replication::test {
 namespace {
 
-struct CallCounts {
-  void record_result(const CallResult& result) {
-    ++(result.is_ok() ? success_count : failure_count);
-    unknown_count += result.execution == Execution::kUnknown;
-  }
-
-  int success_count = 0;
-  int failure_count = 0;
-  int unknown_count = 0;
-};
-
-class KnownIssueBusyLogThreadTest : public ShardFixture {
- protected:
-  /// The input of an operation is its duration in microseconds.
-  KnownIssueBusyLogThreadTest() {
-    configure_replica = [this](ListReplica& application) {
-      application.machine.command_hook = application.machine.query_hook = [this](Operation& operation) {
-        consume_log_thread_time(std::stoi(std::string(as_text(operation.get_input()))) * 1us);
-        return true;
-      };
-    };
-  }
-
-  /// Returns a connected session of a new client node.
-  Session open_client_session() {
-    Session new_session = ShardedSession(simulation.add_client().get_endpoint(), cluster->get_seeds(), "list",
-                                         {.shard_count = 1})
-                              .get_shard(0);
-    EXPECT_EQ(call_method(new_session, kAppendMethod, "0"), "");
-    return new_session;
-  }
-  static void start_operation(const Session& target, MethodId method, Duration duration,
-                              const std::shared_ptr<CallCounts>& counts) {
-    target.call(method, as_bytes(std::to_string(duration / 1us)), {},
-                [counts](const CallResult& result) { counts->record_result(result); });
-  }
-  /// Keeps one command of 500 us with a timeout of 10 s outstanding, until a call fails.
-  static void start_command_loop(const Session& target, const std::shared_ptr<CallCounts>& counts) {
-    target.call(kAppendMethod, as_bytes("500"), {.timeout = 10s}, [target, counts](const CallResult& result) {
-      counts->record_result(result);
-      if (result.is_ok()) start_command_loop(target, counts);
-    });
-  }
-  std::shared_ptr<CallCounts> submit_commands(int command_count, Duration duration) {
-    auto counts = std::make_shared<CallCounts>();
-    for (int index = 0; index < command_count; ++index) {
-      get_replica(0).submit_command(kAppendMethod, as_bytes(std::to_string(duration / 1us)),
-                                    [counts](const CallResult& result) { counts->record_result(result); });
-    }
-    return counts;
-  }
-};
-
-// See journal/bugs/long-command-resets-all-connections.md.
-TEST_F(KnownIssueBusyLogThreadTest, LongCommandKeepsTheConnectionsOfOtherClients) {
-  start_shard();
-  std::vector<Session> sessions(20);
-  for (Session& each : sessions) each = open_client_session();
-  const auto count_resolved_calls = [&](MethodId long_method) {
-    const auto counts = std::make_shared<CallCounts>();
-    for (std::size_t index = 0; index < 1000; ++index) {
-      if (index % 500 == 0) start_operation(session, long_method, 150ms, counts);
-      start_operation(sessions[index % sessions.size()], kAppendMethod, 0us, counts);
-      simulation.run_for(1ms);
-    }
-    simulation.run_for(100ms);
-    EXPECT_EQ(counts->success_count, 1002);
-    return get_replica(0).get_statistics().calls_resolved;
-  };
-  ASSERT_EQ(count_resolved_calls(kListMethod), 0);
-  const std::uint64_t resolved_count = count_resolved_calls(kAppendMethod);
-  ASSERT_EQ(get_replica(1).get_status().epoch, 1);
-  RecordProperty("resolved_count", static_cast<int>(resolved_count));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resolved_count, 0), "resolved_count");
-}
-
-// The same cause: the first entries contain 64 commands.
-TEST_F(KnownIssueBusyLogThreadTest, ColdBurstOfSlowSubmittedCommandsSucceeds) {
-  constexpr int kCommandCount = 3000;
-  start_shard();
-  const auto run_burst = [&] {
-    const std::shared_ptr<CallCounts> counts = submit_commands(kCommandCount, 1ms);
-    simulation.run_for(5s);
-    EXPECT_EQ(counts->success_count + counts->failure_count, kCommandCount);
-    return counts->success_count;
-  };
-  const int success_count = run_burst();
-  RecordProperty("success_count", success_count);
-  ASSERT_EQ(get_replica(1).get_status().epoch, 1);
-  // The first burst has shown the cost of these commands.
-  ASSERT_EQ(run_burst(), kCommandCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, kCommandCount), "success_count");
-}
+using KnownIssueBusyLogThreadTest = BusyLogThreadFixture;
 
 // See journal/bugs/expired-queries-block-the-shard.md.
 TEST_F(KnownIssueBusyLogThreadTest, QueriesDoNotRunAfterTheirDeadline) {

@@ -46,7 +46,8 @@ Json describe_replica(const ShardReport& report, const ReplicaReport& replica) {
                       {"last_epoch", status.last_epoch},
                       {"last_index", status.last_index},
                       {"commit_index", status.commit_index},
-                      {"applied_index", status.applied_index}});
+                      {"applied_index", status.applied_index},
+                      {"election_timeout_ms", status.election_timeout_ms}});
   if (!status.reason.empty()) description["reason"] = status.reason;
   if (!status.store_error.empty()) description["store_error"] = status.store_error;
   if (!status.reported_loss.empty()) description["reported_loss"] = status.reported_loss;

@@ -25,7 +25,8 @@ struct ReplicaOptions {
   /// Holds the log and checkpoints, so that the shard survives the loss of all three processes. If empty, the
   /// state is only in memory.
   std::string data_directory{};
-  /// A backup takes over after this much silence of the primary: 5 ms to 1 minute.
+  /// A backup takes over after this much silence of the primary: 5 ms to 1 minute. Repeated stalls of the
+  /// hosts raise it for a while, to at most 500 ms.
   Duration election_timeout = std::chrono::milliseconds(50);
   /// How long the outcomes of a disconnected client's calls are kept. Time without a primary does not count.
   Duration resolution_timeout = std::chrono::minutes(5);

@@ -285,7 +285,8 @@ void HeldCallQueue::abort_call(HeldCallId id) {
   }
   resumed_connection_ = nullptr;
   if (ServerConnection* connection = connections_.find_connection(connection_id)) {
-    replies_.send_close(*connection);
+    // A client whose calls are all acknowledged probes rarely, so it would notice a lost CLOSE late.
+    for (int count = 0; count < 2; ++count) replies_.send_close(*connection);
     connections_.remove_connection(*connection);
   }
   // Without its connection, a dropped call sends nothing.

@@ -133,12 +133,41 @@ class Consensus::Implementation {
     return process_.state == StateCondition::kPresent && !snapshot_sender_.is_writing();
   }
   bool is_serving() const { return primary_ && primary_->is_serving(); }
+  bool can_hold_calls() const {
+    if (!primary_ || !primary_->has_current_state()) return false;
+    const Duration min_timeout = process_.options.election_timeout;
+    return primary_->has_quorum() || (primary_->get_silence() < get_max_election_timeout(min_timeout) &&
+                                      records_.has_answered_within(min_timeout));
+  }
   bool hears_serving_primary() const {
     return get_role() == ConsensusRole::kBackup && process_.primary_address && process_.hears_primary();
   }
   bool is_ready() const {
     return is_member() && (is_serving() || (hears_serving_primary() && log_receiver_.is_current() &&
                                             process_.state == StateCondition::kPresent));
+  }
+
+  std::vector<Address> list_silent_peers() const {
+    const Duration silence = primary_ ? primary_->get_silence() : process_.now - process_.primary_heard_time;
+    if (silence < process_.get_heartbeat_interval() + process_.get_tick_interval() ||
+        silence > process_.get_election_timeout())
+      return {};
+    std::vector<Address> addresses;
+    if (primary_) {
+      for (const Member& member : primary_->get_membership().get_record().members)
+        if (member.id != 0 && member.id != process_.self.id) addresses.push_back(member.address);
+    } else if (process_.primary_address) {
+      addresses.push_back(*process_.primary_address);
+    }
+    return addresses;
+  }
+
+  void excuse_silence(const Address& peer) {
+    primary_ ? primary_->excuse_silence() : process_.hear_primary(0);
+    // The next probe leaves, and its answer is seen, up to a tick late.
+    process_.stalls.postpone_message(
+        peer, process_.now,
+        process_.now + process_.get_heartbeat_interval() + 3 * process_.get_tick_interval());
   }
 
   bool can_leave() const {
@@ -181,6 +210,7 @@ class Consensus::Implementation {
     status.applied_index = process_.log.get_applied_index();
     status.has_state = process_.state == StateCondition::kPresent;
     status.retained_log_bytes = process_.log.count_bytes_after(0);
+    status.election_timeout = process_.get_election_timeout();
     status.counters = process_.counters;
     if (primary_) {
       describe_primary(process_, *primary_, status);
@@ -221,6 +251,7 @@ class Consensus::Implementation {
       }
       return false;
     }
+    process_.stalls.record_message(header.sender, process_.now);
     learn_version(header.version, header.primary_id);
     return header.version.epoch == process_.get_epoch();
   }
@@ -255,7 +286,11 @@ class Consensus::Implementation {
     candidacy_.reset();
     process_.primary_id = request.header.sender.id;
     process_.primary_address = request.header.sender.address;
+    expect_next_message(request.header.sender);
     return true;
+  }
+  void expect_next_message(const Member& sender) {
+    process_.stalls.expect_message(sender, process_.now + process_.get_heartbeat_interval());
   }
 
   void answer_request(const ReceivedRequest& request, const AppendRequest& append) {
@@ -333,7 +368,9 @@ class Consensus::Implementation {
   }
 
   void apply_response(const MessageHeader& header, BackupReport report) {
-    if (primary_) primary_->handle_report(header.sender, std::move(report));
+    if (!primary_) return;
+    if (primary_->get_membership().is_member(header.sender.id)) expect_next_message(header.sender);
+    primary_->handle_report(header.sender, std::move(report));
   }
   void apply_response(const MessageHeader& header, VoteResponse vote) {
     if (get_role() == ConsensusRole::kBackup) election_.handle_vote(header, std::move(vote), is_applying());
@@ -394,7 +431,15 @@ class Consensus::Implementation {
     }
   }
 
+  /// A primary without a majority learns of its successor only from the store.
+  void confirm_epoch() {
+    const Duration min_timeout = process_.options.election_timeout;
+    if (primary_->get_silence() >= min_timeout / 2 && can_hold_calls())
+      records_.request_read_if_idle(min_timeout / 4);
+  }
+
   void run_tick() {
+    process_.stalls.handle_tick(process_.now);
     if (hears_serving_primary()) recovery_.cancel_recovery();
     recovery_.handle_tick();
     commit_hint_.handle_tick();
@@ -402,6 +447,7 @@ class Consensus::Implementation {
     snapshot_sender_.handle_tick();
     if (primary_) {
       primary_->handle_tick(create_report());
+      confirm_epoch();
     } else if (candidacy_) {
       candidacy_->handle_tick();
       conclude_candidacy();
@@ -496,9 +542,11 @@ ConsensusRole Consensus::get_role() const { return implementation_->get_role(); 
 Epoch Consensus::get_epoch() const { return implementation_->process_.get_epoch(); }
 ClusterId Consensus::get_cluster_id() const { return implementation_->process_.shard.cluster_id; }
 
-void Consensus::excuse_silence(Epoch epoch) {
-  if (epoch == get_epoch()) implementation_->process_.hear_primary(0);
+void Consensus::excuse_silence(const Address& peer, Epoch epoch) {
+  if (epoch == get_epoch()) implementation_->excuse_silence(peer);
 }
+
+std::vector<Address> Consensus::list_silent_peers() const { return implementation_->list_silent_peers(); }
 
 void Consensus::set_awaited_shards(const std::vector<std::uint32_t>& shard_indexes) {
   implementation_->process_.awaited_shards = shard_indexes;
@@ -511,6 +559,8 @@ LogPosition Consensus::get_last_position() const { return implementation_->proce
 const ShardRecord* Consensus::get_record() const { return implementation_->records_.get_record(); }
 
 bool Consensus::is_serving() const { return implementation_->is_serving(); }
+
+bool Consensus::can_hold_calls() const { return implementation_->can_hold_calls(); }
 
 bool Consensus::can_append() const {
   return implementation_->primary_ && implementation_->primary_->can_append();

@@ -21,7 +21,7 @@ struct ConsensusOptions {
   std::uint32_t shard_count = 1;
   /// Random and nonzero, and new for each Consensus. It also seeds the random backoff.
   MemberId member_id = 0;
-  /// Heartbeats leave ten times as often.
+  /// The minimum, which stalls raise. Heartbeats leave ten times as often.
   Duration election_timeout = std::chrono::milliseconds(50);
   /// A snapshot copy without progress for this long is abandoned.
   Duration copy_timeout = std::chrono::seconds(10);
@@ -71,11 +71,12 @@ class Consensus {
   void handle_request(RequestToken token, const Buffer& request);
   void handle_response(const Buffer& response);
   void handle_store_reply(StoreRequestId id, const StoreReply& reply);
-  /// The primary of `epoch` is alive, but too busy to send a heartbeat. It postpones this replica's takeover.
-  void excuse_silence(Epoch epoch);
   /// Until these other shards of a new service are ready, this one is neither created nor recovered without
   /// data.
   void set_awaited_shards(const std::vector<std::uint32_t>& shard_indexes);
+  /// A `peer` that list_silent_peers has returned in `epoch` is alive, but too busy to send. It postpones a
+  /// backup's takeover, and the lapse of a primary's quorum.
+  void excuse_silence(const Address& peer, Epoch epoch);
   /// Runs the timers, and the work that the inputs, the storage and the snapshots have made possible. Call it
   /// after any of these, and by the time that it returns. It is cheap when there is nothing to do.
   TimePoint poll(TimePoint now);
@@ -91,10 +92,15 @@ class Consensus {
   LogPosition get_last_position() const;
   /// The newest record that was read, or null.
   const ShardRecord* get_record() const;
+  /// Returns a backup's primary or a primary's backups, from a missed heartbeat until the election timeout.
+  std::vector<Address> list_silent_peers() const;
 
   /// True on a primary that has taken an entry of its own epoch, hears from a majority, and writes no
   /// snapshot. Otherwise refuse new calls. It keeps its entries then, and may serve again in the same epoch.
   bool is_serving() const;
+  /// As is_serving, but also during a short lapse of the majority, while the store confirms the epoch. Calls
+  /// should then wait. Commits and barriers keep their answers correct.
+  bool can_hold_calls() const;
   /// False on other roles than kPrimary, and while the log is at a limit of ConsensusOptions.
   bool can_append() const;
   /// Appends and sends the bytes after the first kEntryHeaderBytes of `buffer`, 1 to kMaxEntryBytes of them,

@@ -22,7 +22,7 @@ class PeerReplicator {
   bool has_responded_within(Duration age) const {
     return peer_.id != 0 && process_->now - response_time_ < age;
   }
-  bool is_responding() const { return has_responded_within(process_->options.election_timeout); }
+  bool is_responding() const { return has_responded_within(process_->get_election_timeout()); }
   /// Whether the retained entries continue its log.
   bool can_receive_entries() const {
     return common_index_ && *common_index_ >= process_->log.get_base().index;

@@ -18,10 +18,13 @@ class Primary {
   Primary(const Primary&) = delete;
   Primary& operator=(const Primary&) = delete;
 
-  bool has_quorum() const { return process_.now - quorum_time_ < process_.options.election_timeout; }
-  bool is_serving() const {
-    return has_quorum() && process_.log.get_applied_index() >= first_index_ && !is_snapshot_source();
+  /// The time since a majority has responded.
+  Duration get_silence() const { return process_.now - quorum_time_; }
+  bool has_quorum() const { return get_silence() < process_.get_election_timeout(); }
+  bool has_current_state() const {
+    return process_.log.get_applied_index() >= first_index_ && !is_snapshot_source();
   }
+  bool is_serving() const { return has_quorum() && has_current_state(); }
   /// It applies nothing meanwhile.
   bool is_snapshot_source() const { return process_.copy_order.source_id == process_.self.id; }
   bool can_append() const;
@@ -37,6 +40,7 @@ class Primary {
   /// For a newer record of the same epoch.
   void update_record(const ShardRecord& record);
   void handle_report(const Member& sender, BackupReport report);
+  void excuse_silence() { quorum_time_ = process_.now; }
   void handle_tick(const BackupReport& own_report);
   /// Tells a process that is not a peer where the primary runs. Its report is ignored.
   void announce_primary(const Address& address);

@@ -35,7 +35,7 @@ struct ProcessState {
   Duration get_election_timeout() const { return stalls.get_election_timeout(); }
   Duration get_tick_interval() const { return options.election_timeout / 10; }
   /// The longest regular interval between two messages of a primary to a backup, and between its reports.
-  Duration get_heartbeat_interval() const { return get_tick_interval(); }
+  Duration get_heartbeat_interval() const { return get_tick_interval() * 3 / 2; }
   /// A backup that lacks no more than this is current.
   std::uint64_t get_max_lag_bytes() const { return options.max_uncommitted_bytes / 16; }
   /// The size at which a message with several entries ends.

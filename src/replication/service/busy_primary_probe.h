@@ -5,45 +5,39 @@
 
 namespace crpc::replication::detail {
 
-/// Keeps a backup from deposing a primary whose log thread is only running a long operation. The client would
-/// repeat a long query on each new primary. So before its election timeout, the backup asks the primary's
-/// endpoint threads, whose answer counts as a heartbeat.
+/// Keeps a log thread that only runs a long operation, or waits for a CPU, from counting as failed. A client
+/// would repeat a long query on each new primary, and a long command occupies both backups at once. So before
+/// its election timeout, a replica asks the endpoint threads of its silent peers, whose answer counts as a
+/// heartbeat.
 class BusyPrimaryProbe {
  public:
   /// The references outlive this object.
-  BusyPrimaryProbe(Consensus& consensus, PeerSessions& peers, Duration election_timeout)
-      : consensus_(consensus), peers_(peers), election_timeout_(election_timeout) {}
-
-  void record_peer_request() { silence_ = probe_silence_ = {}; }
+  BusyPrimaryProbe(Consensus& consensus, PeerSessions& peers, Duration min_election_timeout)
+      : consensus_(consensus), peers_(peers), interval_(min_election_timeout / 5) {}
 
   /// Call it on each turn.
   void poll(TimePoint now) {
-    const Duration interval = election_timeout_ / 5;
-    // As in consensus, a pause of this thread is not silence.
-    silence_ += std::min(now - std::exchange(poll_time_, now), interval);
-    if (confirmed_epoch_ != 0) {
-      consensus_.excuse_silence(std::exchange(confirmed_epoch_, 0));
-      record_peer_request();
+    for (const auto& [peer, epoch] : std::exchange(busy_peers_, {})) consensus_.excuse_silence(peer, epoch);
+    if (now < next_time_) return;
+    // Only a primary answers the empty request, and only a backup the other.
+    const bool is_primary = consensus_.get_role() == ConsensusRole::kPrimary;
+    for (const Address& peer : consensus_.list_silent_peers()) {
+      next_time_ = now + interval_;
+      peers_.send_request(peer, Lane::kControl, kIsPrimaryBusyMethod,
+                          Buffer::copy_from(as_bytes(is_primary ? "1" : "")),
+                          [this, peer, epoch = consensus_.get_epoch()](const CallResult&) {
+                            busy_peers_.emplace_back(peer, epoch);
+                          });
     }
-    if (silence_ < probe_silence_ + interval || silence_ > election_timeout_) return;
-    probe_silence_ = silence_;
-    const std::optional<Address> primary = consensus_.get_primary();
-    if (!primary || consensus_.get_role() != ConsensusRole::kBackup) return;
-    peers_.send_request(
-        *primary, Lane::kControl, kIsPrimaryBusyMethod, {},
-        [this, epoch = consensus_.get_epoch()](const CallResult&) { confirmed_epoch_ = epoch; });
   }
 
  private:
   Consensus& consensus_;
   PeerSessions& peers_;
-  const Duration election_timeout_;
-  TimePoint poll_time_;
-  Duration silence_{};
-  /// The value of `silence_` at the last probe.
-  Duration probe_silence_{};
-  /// Of a response that consensus has not seen, or zero.
-  Epoch confirmed_epoch_ = 0;
+  const Duration interval_;
+  TimePoint next_time_;
+  /// The responses that consensus has not seen.
+  std::vector<std::pair<Address, Epoch>> busy_peers_;
 };
 
 }  // namespace crpc::replication::detail

@@ -41,7 +41,7 @@ void CommandPipeline::submit_records(ByteBuffer records, BatchCallback callback)
 }
 
 void CommandPipeline::end_outdated_period() {
-  if (is_serving() && (!consensus_.is_serving() || consensus_.get_epoch() != epoch_)) stop_serving();
+  if (is_serving() && (!consensus_.can_hold_calls() || consensus_.get_epoch() != epoch_)) stop_serving();
 }
 
 bool CommandPipeline::begin_period() {
@@ -99,7 +99,7 @@ Duration CommandPipeline::estimate_send_time(TimePoint now) const {
 }
 
 TimePoint CommandPipeline::get_gather_time() const {
-  if (!has_waiting_batches() || !consensus_.can_append()) return TimePoint::max();
+  if (!has_waiting_batches() || !consensus_.can_append() || !consensus_.is_serving()) return TimePoint::max();
   return groups_.empty() ? idle_gather_time_ : busy_gather_time_;
 }
 

@@ -339,7 +339,6 @@ void LogThread::request_leave() {
 
 void LogThread::handle_consensus_request(ServerCall& call, const Buffer& request) {
   if (has_failed() || !is_started_) return call.refuse(serving_.get_refusal_reason());
-  probe_.record_peer_request();
   // The source of a snapshot applies no command, but every commit waits for its acknowledgement.
   if (snapshots_.is_state_lent && request.size() <= kMaxFragmentedBytes)
     crpc::detail::EventLoop::get_loop(endpoint_).record_task_calls(request.size() / kEntryBytesPerCommand);

@@ -21,7 +21,8 @@ TEST(ReplicaStatusCodecTest, KeepsTheFieldsOfARecovery) {
                              .reported_loss = "an update is missing",
                              .known_commit_index = 9,
                              .member_id = 11,
-                             .directory_id = 13};
+                             .directory_id = 13,
+                             .election_timeout_ms = 75};
   ReplicaStatus decoded;
   ASSERT_TRUE(Codec<ReplicaStatus>::decode_message(encode_replica_status(status), decoded));
   EXPECT_EQ(decoded.cluster_id, status.cluster_id);
@@ -31,6 +32,7 @@ TEST(ReplicaStatusCodecTest, KeepsTheFieldsOfARecovery) {
   EXPECT_EQ(decoded.known_commit_index, status.known_commit_index);
   EXPECT_EQ(decoded.member_id, status.member_id);
   EXPECT_EQ(decoded.directory_id, status.directory_id);
+  EXPECT_EQ(decoded.election_timeout_ms, status.election_timeout_ms);
 }
 
 TEST(ReplicaStatusCodecTest, ReadsAStatusWithoutATail) {
