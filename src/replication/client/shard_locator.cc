@@ -76,8 +76,8 @@ ControlBudget& ShardLocator::get_budget() const { return registry_->budget; }
 // Every change of the members raises the epoch, and so ends the connection that `response` has opened.
 void ShardLocator::record_opening(const OpenResponse& response) {
   record_contact(loop_.get_time());
-  if (!response.cluster_id || !response.locations || response.locations->empty())
-    return hasten_refresh(kFirstRefreshDelay);
+  is_location_unconfirmed_ = !response.cluster_id || !response.locations || response.locations->empty();
+  if (is_location_unconfirmed_) return hasten_refresh(kFirstRefreshDelay);
   ShardLocation location = response.locations->front();
   location.shard_index = shard_index_;
   location.cluster_id = *response.cluster_id;
@@ -209,8 +209,10 @@ void ShardLocator::hasten_refresh(Duration max_delay) {
 }
 
 void ShardLocator::record_use(TimePoint now) {
-  if (now < refresh_time_ || !location_ ||
-      !get_budget().try_start_refresh(registry_->locators.size(), now - loop_.get_receive_horizon(), now))
+  if (now < refresh_time_ || !location_) return;
+  const Duration receive_delay = now - loop_.get_receive_horizon();
+  if (!std::exchange(is_location_unconfirmed_, false) &&
+      !get_budget().try_start_refresh(registry_->locators.size(), receive_delay, now))
     return;
   refresh_time_ = now + kRefreshInterval;
   refresh_backups();

@@ -139,6 +139,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   TimePoint refresh_time_ = TimePoint::max();
   std::size_t search_count_ = 0;
   int connecting_listener_count_ = 0;
+  /// The latest opening has not stated the location, so the next refresh does not wait for the budget.
+  bool is_location_unconfirmed_ = false;
 };
 
 }  // namespace crpc::replication::detail
