@@ -26,6 +26,7 @@ constexpr Duration kMaxAttemptBackoff = std::chrono::milliseconds(50);
 constexpr int kAttemptBackoffDivisor = 16;
 /// The witness learns this often of commands that it cannot tell from queries.
 constexpr Duration kConfirmInterval = std::chrono::seconds(4);
+constexpr Duration kConfirmRetryInterval = std::chrono::milliseconds(500);
 constexpr Duration kClaimInterval = std::chrono::seconds(1);
 /// It covers the transfer of a large result. A new primary gets a new request at once.
 constexpr Duration kResolveTimeout = std::chrono::seconds(30);
@@ -730,6 +731,12 @@ std::vector<CommitClaim> ShardResolver::list_claims(RollbackWitness::ConnectionI
 void ShardResolver::confirm_commands() {
   if (witness_.take_unconfirmed_successes()) ++confirmation_number_;
   if (confirmed_number_ == confirmation_number_ || is_shut_down_ || peer_.get_session_count() == 0) return;
+  const TimePoint now = loop_.get_time();
+  confirm_time_ = now + kConfirmRetryInterval;
+  const auto is_answering = [](const auto& entry) {
+    return entry.second.state == ConnectionState::kOpen && entry.second.core->is_server_answering();
+  };
+  if (std::ranges::none_of(connections_, is_answering)) return;
   try {
     RollbackWitness::ConnectionIds connection_ids;
     const Buffer request = encode_client_message(
@@ -738,10 +745,15 @@ void ShardResolver::confirm_commands() {
                                  number = confirmation_number_](const CallResult& result) {
       const auto self = weak_self.lock();
       const auto response = decode_client_message<ReleaseResponse>(result.response());
-      if (!self || !result.is_ok()) return;
+      if (!self) return;
+      if (!result.is_ok()) {
+        self->confirm_time_ = std::min(self->confirm_time_, self->loop_.get_time() + kConfirmRetryInterval);
+        return;
+      }
       self->confirmed_number_ = number;
       if (response) self->witness_.apply_progress(connection_ids, response->findings);
     };
+    confirm_time_ = now + kConfirmInterval;
     if (ClientConnection* const core = find_connection(ConnectionState::kOpen, request.get_view())) {
       submit_request(*core, kReleaseConnectionMethod, request.get_view(), apply_progress);
     } else {
