@@ -12,9 +12,9 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A full client queue blocked the search for the primary](full-queue-blocks-shard-search.md)
 - [A member that was being replaced could not recover its shard](replaced-member-cannot-recover.md)
 - [Stored responses block a former primary's log (open)](stored-responses-block-the-log.md)
-- [After a short pause, watches saturate a client thread with many shard connections (open)](watches-saturate-a-client-thread.md)
+- [After a short pause, watches saturate a client thread with many shard connections](watches-saturate-a-client-thread.md)
 - [A primary with a lossy link never hands over, and an unreachable one does so late (open)](lossy-primary-never-hands-over.md)
-- [Clients that fetch their results after a takeover cause further handovers (open)](resolving-clients-cause-handovers.md)
+- [Clients that fetch their results after a takeover cause further handovers](resolving-clients-cause-handovers.md)
 - [A default session keeps 32 calls in flight to a shard with slow commits (open)](default-session-keeps-32-slots.md)
 - [Jitter between replicas slows a rebuild (open)](jitter-slows-rebuild.md)
 - [A slow copy never finishes with a small `max_log_bytes` (open)](slow-copy-never-finishes.md)

@@ -1,13 +1,13 @@
-# Clients that fetch their results after a takeover cause further handovers (open)
+# Clients that fetch their results after a takeover cause further handovers
 
 **Found by** a model tester, with the script `resolving-clients-cause-handovers`.
 
 **Symptom.** The primary is killed while 40 connections await 240 MiB of results over links of 250 Mbit/s. Six handovers follow in 14 s, each with the false warning that the clients "reach only" a backup.
 Each resets all connections and discards the transfers in progress. In virtual time, none of ten such results has arrived after 8 s, although the link needs 5 s for all.
 
-**Cause, from reading the code and from those warnings.** `ShardResolver` calls the primary silent if no connection for new calls gets answers. A client with only unresolved calls has no such connection, and
-fetches its results on the locator's session. The primary does not count it as active either, so after two rounds of `PeerMonitor` the cut-off clients seem to be the majority.
+**Cause.** `ShardResolver` called the primary silent if no connection for new calls got answers. A client with only unresolved calls had no such connection, and
+fetched its results on the locator's session. The primary did not count it as active either, so after two rounds of `PeerMonitor` the cut-off clients seemed to be the majority.
 
-**No fix was tried yet.**
+**Fix.** A watch reports a connection as cut off only after 100 ms without an answer on any connection that has its calls, its opening or its resolution. The script then has no handover, and all 80 results arrive within 8.5 s.
 
-**Test.** `LongResolutionsCauseNoHandover`, an expected failure. `ShortResolutionsCauseNoHandover` is its control.
+**Test.** `LongResolutionsCauseNoHandover`. `ShortResolutionsCauseNoHandover` is its control.

@@ -1,13 +1,13 @@
-# After a short pause, watches saturate a client thread with many shard connections (open)
+# After a short pause, watches saturate a client thread with many shard connections
 
 **Found by** a model tester, with the script `known-h5-watches-saturate-a-client-thread`.
 
 **Symptom.** Each client thread has 4,000 shard connections, and the primaries pause once for 100 ms. The rate stays under half for 3 to 8 s, and 42,000 to 107,000 calls fail. With a tenth of the connections none does.
 In virtual time, a slow thread with 400 connections finishes 3 of 300 calls in the next 1.5 s, and submits ten requests of the library for each of the application.
 
-**Cause, partly traced.** Each stalled connection ticks, watches the replicas and searches the seeds by itself. Nothing bounds the sum of that work, which delays the handshakes that would end the stalls.
+**Cause.** Each stalled connection ticked, watched the replicas and searched the seeds by itself. Nothing bounded the sum of that work, which delayed the handshakes that would end the stalls.
 It is the client's side of [the overload of slow replicas](reconnections-collapse-a-shard.md).
 
-**No fix was tried yet,** beyond [the earlier reduction of watches](watches-overload-slow-shards.md).
+**Fix.** An endpoint has one `ShardLocator` per shard, and one `ControlBudget` that stretches the intervals of all watches, searches and ticks. The script then fails none of 270,283 calls, with its client 32% busy.
 
-**Test.** `ThreadWithManyConnectionsRecoversFromAPauseOfThePrimary`, an expected failure.
+**Tests.** `ThreadWithManyConnectionsRecoversFromAPauseOfThePrimary`, `ConnectionsToOneShardShareAWatch` and `StalledShardsShareOneRateOfRequests`.
