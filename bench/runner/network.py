@@ -5,6 +5,8 @@ import ipaddress
 import json
 import logging
 import os
+import re
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -126,6 +128,25 @@ class Network:
         finally:
             run_command("nft delete table ip tcp_loss")
 
+    def count_server_datagrams(self, seconds: float) -> dict[str, int]:
+        """Returns the UDP packets of the next `seconds`: "to_servers", "to_clients" and "between_servers".
+
+        They include those that the link drops. Without offload, each packet is one datagram.
+        """
+        matches = {
+            "to_servers": f"ip saddr != {SERVER_SUBNET} ip daddr {SERVER_SUBNET}",
+            "to_clients": f"ip saddr {SERVER_SUBNET} ip daddr != {SERVER_SUBNET}",
+            "between_servers": f"ip saddr {SERVER_SUBNET} ip daddr {SERVER_SUBNET}",
+        }
+        rules = "; ".join(f"ip protocol udp {match} counter" for match in matches.values())
+        self._add_input_rules("count", rules, priority=-1)
+        try:
+            time.sleep(seconds)
+            listing = run_command("nft list table ip count")
+        finally:
+            run_command("nft delete table ip count")
+        return dict(zip(matches, map(int, re.findall(r"packets (\d+)", listing)), strict=True))
+
     @contextmanager
     def limit_bottleneck(self, bits_per_second: float) -> Iterator[None]:
         """Gives the existing bottleneck another rate inside the `with` block."""
@@ -164,8 +185,8 @@ class Network:
                 f"congctl {link.tcp_congestion_control} rto_min {link.tcp_rto_min_ms}ms"
             )
 
-    def _add_input_rules(self, table: str, rules: str) -> None:
-        chain = f"chain input {{ type filter hook input priority 0; {rules}; }}"
+    def _add_input_rules(self, table: str, rules: str, priority: int = 0) -> None:
+        chain = f"chain input {{ type filter hook input priority {priority}; {rules}; }}"
         run_command(f"nft 'table ip {table} {{ {chain}; }}'")
 
     def _add_bottleneck(self, bottleneck: Bottleneck) -> None:

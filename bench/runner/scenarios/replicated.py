@@ -7,8 +7,8 @@ from ..benchmark import Benchmark
 from ..configuration import Configuration, format_flags
 from ..processes import format_cpus
 from ..report import Metrics, Table, format_number
-from ..shapes import ONE_CALL
-from ..trial import REPLICA_COUNT, run_program
+from ..shapes import ONE_CALL, SPARSE, STANDARD_LOSS
+from ..trial import REPLICA_COUNT, Trial, run_program
 from .idiomatic import MEAN_ATTACHMENT_BYTES
 from .server import FULL_SCALE, FULL_THREAD_COUNT, TARGET_RATE, scale_fleet
 
@@ -20,6 +20,17 @@ DISK_RATE_FRACTION = 0.8
 REPLICA_ROUND_TRIP_US = 1000
 MIN_STUB_RATE_RATIO = 0.5
 CLOSED_LOOP_SECONDS = 2
+# One shard of a fleet under a light load. The warm-up outlasts the delay of a watermark.
+SPARSE_SHARD = replace(
+    SPARSE.with_flags(endpoints=592).with_rate(770),
+    is_replicated=True,
+    server_threads=2,
+    loss=STANDARD_LOSS,
+    uses_wire_packets=True,
+    busy_poll=False,
+    warmup_seconds=3,
+)
+MAX_DATAGRAMS_PER_CALL = 8
 
 
 def list_full_loads(benchmark: Benchmark, rate_fraction: float = 1) -> dict[str, Configuration]:
@@ -118,10 +129,36 @@ def measure_idle_call(benchmark: Benchmark) -> Table:
     return table
 
 
+def measure_sparse_shard(benchmark: Benchmark) -> Table:
+    def run_counted_trial(configuration: Configuration) -> Metrics:
+        trial = Trial(benchmark.environment, configuration)
+        counts: dict[str, int] = {}
+        network = benchmark.environment.network
+        # The count must end before the clients close their connections.
+        seconds = 0.9 * trial.seconds
+        metrics = trial.run_load(lambda: counts.update(network.count_server_datagrams(seconds)))
+        call_count = metrics["calls_per_second"] * seconds
+        return {
+            **metrics,
+            **{f"{name}_per_call": count / call_count for name, count in counts.items()},
+            "shard_datagrams_per_call": (sum(counts.values()) + counts["between_servers"]) / call_count,
+        }
+
+    datagram_metrics = ["to_servers_per_call", "to_clients_per_call", "between_servers_per_call"]
+    table = Table(
+        "770 calls/s from 592 connections at 1% loss; the datagrams that the replicas send and receive",
+        ["shard_datagrams_per_call", *datagram_metrics, "p50_us", "p99_us", "failure_fraction"],
+        benchmark.measure_rows({"replicated": SPARSE_SHARD}, run_counted_trial),
+    )
+    table.check_metric("replicated", "shard_datagrams_per_call", MAX_DATAGRAMS_PER_CALL)
+    return table
+
+
 CASES = {
     "full": measure_full_size,
     "disks": measure_disks,
     "distance": measure_distance,
     "stubs": measure_stubs,
     "idle": measure_idle_call,
+    "sparse": measure_sparse_shard,
 }
