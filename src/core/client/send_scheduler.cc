@@ -22,6 +22,8 @@ constexpr double kMaxCopiedLossRate = 0.06;
 /// the base round trip (journal/fan-out-redundancy.md).
 constexpr int kMinHostLagDivisor = 6;
 constexpr int kMaxNetworkLagDivisor = 16;
+/// A late batch exceeds its flow's limits up to this size, which is eight datagrams.
+constexpr double kMaxLateBatchBytes = 11200;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
 
 /// Returns the counter of a datagram without new calls that starts with a frame of `type`.
@@ -94,17 +96,37 @@ TimePoint SendScheduler::get_batch_end_time() const {
   return std::max(interval_end_time, first_unsent_time + delay);
 }
 
+// Until the latest ack, the batch may have waited for the congestion window and not for the thread.
+Duration SendScheduler::compute_lateness(TimePoint due_time, TimePoint now) const {
+  const TimePoint ready_time = std::max(
+      {due_time, get_batch_end_time(), exchange_.get_requests().get_first_unsent_time(), ack_arrival_time_});
+  return now - std::min(ready_time, now);
+}
+
+// A saturated thread gives each of its connections one turn in many round trips. A window of one datagram
+// would then limit the calls per turn, at a fraction of the rate that it allows, and a turn costs as much
+// with one datagram as with a few. So the batch also takes what the flow could have sent during its wait.
+std::size_t SendScheduler::compute_small_window(Duration lateness) const {
+  const Pacer& pacer = get_small_pacer();
+  if (lateness <= recovery_.get_rtt().get_smoothed_rtt() || pacer.get_bytes_in_flight() > 0) [[likely]]
+    return pacer.get_free_window();
+  const std::size_t window_bytes = pacer.limits.window_bytes;
+  const Duration round_duration =
+      recovery_.get_rtt().get_smoothed_rtt() + pacer.compute_ack_gap(window_bytes);
+  const double byte_count =
+      static_cast<double>(window_bytes) * to_microseconds(lateness) / to_microseconds(round_duration);
+  return std::max(pacer.get_free_window(),
+                  static_cast<std::size_t>(std::min(byte_count, kMaxLateBatchBytes)));
+}
+
 // On a thread that cannot send its batches on time, probes and retransmissions are just as late. The delay
 // applies only while separate calls keep joining a batch: otherwise it would save no send.
-void SendScheduler::update_client_batch_delay(TimePoint due_time, TimePoint now) {
+void SendScheduler::update_client_batch_delay(Duration lateness, TimePoint now) {
   const TimePoint first_time = exchange_.get_requests().get_first_unsent_time();
   const TimePoint last_time = exchange_.get_requests().get_last_submit_time();
-  // Until the latest ack, the batch may have waited for the congestion window and not for the thread.
-  const TimePoint ready_time = std::max({due_time, get_batch_end_time(), first_time, ack_arrival_time_});
   BatchDelayController& controller = context_.get_client_delay_controller();
   // A backlog waits for its turn by design, and its batches are full anyway.
-  const Duration lateness = peer_.ready_sessions.empty() ? now - std::min(ready_time, now) : Duration::zero();
-  controller.record_batch(last_batch_time_, lateness, now);
+  controller.record_batch(last_batch_time_, peer_.ready_sessions.empty() ? lateness : Duration::zero(), now);
   const bool is_collecting =
       last_time - first_time >= std::max(kMinCollectionDuration, (now - first_time) / 8);
   // If one batch with a single call ended the delay, a few connections would have to wait for all the others.
@@ -153,17 +175,21 @@ bool SendScheduler::send_due_small_batch(bool is_validated, TimePoint now) {
   if (exchange_.get_unsent_count() > 0) flows_.record_busy_state(TrafficClass::kSmall, now);
   const TimePoint due_time = compute_small_batch_time(is_validated);
   if (now < due_time) return false;
-  if (exchange_.get_unsent_count() > 0) update_client_batch_delay(due_time, now);
-  send_small_batch(is_validated, now);
+  Duration lateness{};
+  if (exchange_.get_unsent_count() > 0) {
+    lateness = compute_lateness(due_time, now);
+    update_client_batch_delay(lateness, now);
+  }
+  send_small_batch(is_validated, lateness, now);
   return true;
 }
 
-void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
+void SendScheduler::send_small_batch(bool is_validated, Duration lateness, TimePoint now) {
   if (exchange_.get_requests().get_first_unsent_time() < exchange_.get_backoff().get_end_time()) {
     exchange_.shed_oldest_calls(recovery_.get_rtt().get_smoothed_rtt(), now);
     if (now < compute_small_batch_time(is_validated)) return;
   }
-  PacketBuilder builder = begin_batch(TrafficClass::kSmall, get_small_pacer().get_free_window(), now);
+  PacketBuilder builder = begin_batch(TrafficClass::kSmall, compute_small_window(lateness), now);
   // After an overflow a POLL draws a datagram of lost outcomes, which is all that the window allows.
   const bool is_poll_charged = flows_[TrafficClass::kSmall].is_share_reduced() && exchange_.is_poll_due(now);
   const bool has_new_calls =

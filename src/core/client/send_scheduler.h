@@ -76,11 +76,15 @@ class SendScheduler {
   TimePoint get_backoff_end_time() const;
   /// Returns the interval that transfers leave per full GSO batch.
   Duration get_bulk_interval(TimePoint now) const;
-  void update_client_batch_delay(TimePoint due_time, TimePoint now);
+  /// Returns how long the unsent calls have waited only for the client's thread. Requires one.
+  Duration compute_lateness(TimePoint due_time, TimePoint now) const;
+  void update_client_batch_delay(Duration lateness, TimePoint now);
+  /// Returns the bytes that a small batch may take, which leaves `lateness` after it was due.
+  std::size_t compute_small_window(Duration lateness) const;
   /// True if the unsent calls should leave without waiting for the batch delay.
   bool is_batch_complete() const;
   std::size_t compute_batch_call_limit() const;
-  void send_small_batch(bool is_validated, TimePoint now);
+  void send_small_batch(bool is_validated, Duration lateness, TimePoint now);
   /// `builder` has `call_count` new calls. Decides whether and when they are sent again as part of a burst.
   void schedule_copies(PacketBuilder& builder, std::size_t call_count);
   /// False if the link, the server or the client's thread is known to be busy.
