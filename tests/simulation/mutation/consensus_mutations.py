@@ -114,7 +114,8 @@ CONSENSUS_MUTATIONS = [
     expect_test_failure("move-cancelled-at-once", "JoinerWithASlowDiskNeedsOneEpoch",
                         "peer != nullptr && peer->is_responding() ? kMaxMoveTimeouts : 1", "1"),
     expect_test_failure("member-leaves-during-move", "NoMemberLeavesWhileTheRecordNamesNextMembers",
-                        "membership_.has_pending_members()", "membership_.is_changing()"),
+                        "membership_.has_pending_members() || process_.leave_state == LeaveState::kPermitted",
+                        "membership_.is_changing() || process_.leave_state == LeaveState::kPermitted"),
     # Snapshots.
     expect_violation("snapshot-only-from-backup", "liveness", "start_job(process_.self, recipient, false);",
                      "return;"),
