@@ -333,14 +333,21 @@ void CallQueue::send_answers() {
 }
 
 void CallQueue::refuse_hung_query(const std::byte* input) {
+  const QueuedCall* hung_call = nullptr;
   for (const auto& batch : submitted_batches_) {
     for (QueuedCall& call : batch->calls) {
-      if (call.kind != CallKind::kQuery || batch->queries.data() + call.input_offset != input) continue;
+      if (call.kind != CallKind::kQuery && call.kind != CallKind::kRefusedQuery) continue;
+      if (hung_call == nullptr && batch->queries.data() + call.input_offset == input) hung_call = &call;
+      // That client's later queries of the method are likely to hang the next primary, and so the shard.
+      if (hung_call == nullptr || call.kind != CallKind::kQuery ||
+          call.connection_id != hung_call->connection_id || call.method != hung_call->method)
+        continue;
       call.kind = CallKind::kRefusedQuery;
-      return socket_.answer_call(call.id, [](ServerCall hung_call) {
-        hung_call.refuse(fmt::format("run_query has not returned within {} election timeouts",
-                                     WorkMonitor::kMaxBusyTimeouts),
-                         Status::kHandlerError);
+      socket_.answer_call(call.id, [is_hung = &call == hung_call](ServerCall refused_call) {
+        refused_call.refuse(
+            fmt::format("run_query has not returned {}within {} election timeouts",
+                        is_hung ? "" : "from an earlier call of this method ", WorkMonitor::kMaxBusyTimeouts),
+            Status::kHandlerError);
       });
     }
   }

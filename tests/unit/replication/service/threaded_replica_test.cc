@@ -284,6 +284,10 @@ TEST_F(ThreadedReplicaTest, AHungQueryFailsInsteadOfRunningAtTheNextPrimary) {
   EXPECT_EQ(describe_result(session.call_blocking(kAppendMethod, as_bytes("a"), options)), "1");
   session.call(kListMethod, as_bytes("hang"), options,
                [&](const CallResult& result) { outcome.set_value(describe_result(result)); });
+  // It would stop the next primary, and with it the shard.
+  std::promise<std::string> second_outcome;
+  session.call(kListMethod, as_bytes("hang"), options,
+               [&](const CallResult& result) { second_outcome.set_value(describe_result(result)); });
   // On a loaded host the backups may stop probing, and take over early.
   std::vector<Session> probes;
   for (const Address& address : addresses_)
@@ -295,6 +299,7 @@ TEST_F(ThreadedReplicaTest, AHungQueryFailsInsteadOfRunningAtTheNextPrimary) {
   }
   release->count_down();
   EXPECT_THAT(future.get(), HasSubstr("handler_error/not_executed: run_query has not returned"));
+  EXPECT_THAT(second_outcome.get_future().get(), HasSubstr("handler_error/not_executed: run_query has not"));
   EXPECT_EQ(describe_result(session.call_blocking(kListMethod, ByteView(), options)), "a");
 }
 
