@@ -6,8 +6,8 @@
 
 **Cause.** An [inherited view](new-session-inherits-former-cluster.md) moved to the first other cluster that answered at any known replica's address.
 
-**Fix.** It moves only at a seed's map, and only once another cluster has answered at a known replica's address.
+**Fix.** It moves only at a seed's map, and only once another cluster has answered at a known replica's address. The seeds are those that their names have at that time. The first fix used those of the opening, and took every replica for a seed if there were none yet.
 
-**Cost.** If a cluster is created anew and no seed is a known replica, the session follows only after the locator has asked the seeds. If the seeds' host names have no address when the session opens, every known replica still counts as a seed.
+**Cost.** If a cluster is created anew and no seed is a known replica, the session follows only after the locator has asked the seeds.
 
-**Test.** `ClusterViewTest.InheritedViewMovesOnlyToTheClusterOfASeed`.
+**Test.** `InheritedViewTest.MovesOnlyToTheClusterOfASeed`.

@@ -116,7 +116,7 @@ std::optional<std::uint64_t> ClusterView::find_expected_id(std::uint32_t shard_i
              : std::nullopt;
 }
 
-bool ClusterView::accept_map(ShardMap& map, const Address& sender) {
+bool ClusterView::accept_map(ShardMap& map, const Address& sender, const std::vector<Address>& seeds) {
   const auto lock = lock_views();
   const bool is_trusted_replica = is_trusted(map.cluster_id);
   const auto is_own_shard = [&](const ShardLocation& shard) {
@@ -130,8 +130,7 @@ bool ClusterView::accept_map(ShardMap& map, const Address& sender) {
   if (!is_accepted) {
     const bool is_known_replica = std::ranges::any_of(
         locations_, [&](const auto& entry) { return std::ranges::count(entry.second.replicas, sender) > 0; });
-    // The list is empty if the seeds' host names had no address at the creation.
-    const bool is_seed = seed_addresses_.empty() || std::ranges::count(seed_addresses_, sender) > 0;
+    const bool is_seed = std::ranges::count(seeds, sender) > 0;
     if (is_inherited_ && is_seed && (is_known_replica || has_met_other_cluster_)) {
       trusted_ids_.clear();
       locations_.clear();

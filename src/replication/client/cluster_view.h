@@ -40,8 +40,9 @@ class ClusterView {
   std::uint64_t get_expected_cluster_id(std::uint32_t shard_index) const;
 
   /// Records the locations of `map`, which `sender` has stated, or returns false if it is of another cluster.
-  /// If a known replica of release 0.2.0 states another id, the expected ones replace it in `map`.
-  bool accept_map(ShardMap& map, const Address& sender);
+  /// If a known replica of release 0.2.0 states another id, the expected ones replace it in `map`. `seeds`
+  /// are the present addresses of the session's seeds.
+  bool accept_map(ShardMap& map, const Address& sender, const std::vector<Address>& seeds);
   /// A primary of `cluster_id` has opened a connection. Returns false if that is another cluster.
   bool pin_shard(std::uint32_t shard_index, std::uint64_t cluster_id);
   /// A primary that pin_shard has accepted has stated `location`.

@@ -328,7 +328,7 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
                           fmt::format("service {} has {} shards, but the session was opened for {}",
                                       directory_->service, map->shard_count, directory_->shard_count));
   }
-  if (!get_cluster().accept_map(*map, address)) {
+  if (!get_cluster().accept_map(*map, address, directory_->seeds.get_addresses())) {
     return report_refusal(
         Status::kWrongService,
         fmt::format("the replica at {} states that {} belongs to cluster {:016x}, which is not the session's",
