@@ -14,6 +14,10 @@ idle at a takeover, the refusals last until their records expire. Version 0.2.0 
 | Raise the limit | Not built: it only changes the number of clients, and breaks the promised 256 MiB. |
 | Run the command, and store no large result | Not built: a takeover would lose the response of an executed command, and the results of one entry would be unbounded again. |
 | Throw from `allocate_result` | Not built: the command may have changed the state by then. |
+| Hold the commands at the primary until there is room | Not built: the records of a crashed client stay for minutes, so the calls would time out instead. For a burst, a retrying session has the same effect. |
+
+No rule can do better. A replica has a fixed limit, must keep the result of each executed command until its client has it, and cannot tell a crashed client from one that is cut off. Any command of the method that it admits can turn out as large as the
+others, so it must refuse all of them at some point, whatever their results would have been. A refusal is `not_executed`, and the only outcome that breaks no promise.
 
 The limit stays, because without it a burst stops all three replicas, and again at each replay. A complete fix needs the application to state a result's size before Apply.
 

@@ -8,10 +8,16 @@
 
 **Cost.** A status is 16 bytes longer.
 
-## Open: the record is not current
+## If the record is not current
 
-A restored record lacks the members that joined after its backup, and a new record has none. The same two directories can then be those of a primary and a joiner, or of two members that have confirmed the entry. Counting only the listed members would discard confirmed updates although all three disks are there, so the tool counts every copy. It also compares only indexes, so an older backup with a longer log of an earlier epoch counts too.
+A restored record lacks the members that joined after its backup, and a new record has none. The same two directories could then be those of a primary and a joiner, or of two members that have confirmed the entry, so the tool counted every copy.
 
-To tell them apart, a directory would have to store that it is a member's before it first counts toward a commit. That was not built: it adds a sync to each change of members, and the directories of version 0.2.0 lack the fact.
+**Fix.** A directory [stores the epoch in which it is a member's and a backup's](recover-applies-not-executed-calls.md#a-backups-entries-are-never-rejected). Without a current record, a second copy counts only as far as it states that itself. A comparison of indexes now also needs equal epochs.
 
-**Tests.** `RecoveryDiscardsAnEntryThatOnlyAJoinerAlsoHas` and `RecoveryKeepsAnEntryOfTwoMembersAfterAFailedTakeover` in `consensus_test`. `RecoveryOnARestoredStoreDiscardsAnEntryThatOnlyAJoinerAlsoHas` in `known_issues_test` is an expected failure.
+A sync before a new member first counts would have been exact, but delays each change of members and needs a new message. The fact is written in the background instead. If it is missing, the entry is undecided and the tool asks.
+
+**Cost.** The tool can now ask although all three disks are there: if the store was lost too, and all replicas crashed during a move or within milliseconds of a takeover. That was 5 of 1,730 recoveries in the simulator, whose faults aim at those moments. Executing the entries then loses nothing.
+
+**Limit.** A directory that version 0.2.0 has written last lacks the fact, and still counts.
+
+**Tests.** `RecoveryDiscardsAnEntryThatOnlyAJoinerAlsoHas`, `RecoveryOnARestoredStoreDiscardsAnEntryThatOnlyAJoinerAlsoHas` and `RecoveryKeepsAnEntryOfTwoMembersAfterAFailedTakeover` in `consensus_test`.

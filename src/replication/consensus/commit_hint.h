@@ -24,8 +24,9 @@ class CommitHint {
 
   /// `record` is the newest that this process has read.
   void update_record(const ShardRecord& record) {
-    // A move removes a member that still receives entries.
-    if (record.epoch == process_.get_epoch() && !is_moving(record) && record.primary.id != process_.self.id &&
+    // A move removes a member that still receives entries. A rolled-back store can name a wrong primary.
+    if (record.epoch == process_.get_epoch() && record.primary.id == process_.primary_id &&
+        !is_moving(record) && record.primary.id != process_.self.id &&
         contains_member(record.members, process_.self.id) &&
         contains_member(record.members, record.primary.id))
       backup_epoch_ = record.epoch;

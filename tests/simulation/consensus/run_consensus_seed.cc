@@ -34,7 +34,7 @@ ShardOptions draw_shard_options(FaultGenerator& random, int trace_level) {
 bool assumes_one_history(const Violation& violation) {
   const std::string_view text = violation.what();
   return std::ranges::any_of(std::array{"two-primaries:", "changed-entry:", "lost-entry:", "stale-query:",
-                                        "minority:", "recovery:", "liveness:"},
+                                        "rejected-entry:", "minority:", "recovery:", "liveness:"},
                              [&](const char* check) { return text.starts_with(check); });
 }
 

@@ -1,5 +1,10 @@
 // The first start of a service with several shards.
 
+#include "replication/service/start_barrier.h"
+
+#include <deque>
+
+#include "replication/store/store_request.h"
 #include "unit/replication/service/shard_fixture.h"
 
 namespace crpc::replication::test {
@@ -108,6 +113,61 @@ TEST_F(StartBarrierTest, NewServiceOnARestoredStoreCanBeRecovered) {
   simulation.run_for(3s);
   for (const std::uint32_t shard_index : {0U, 1U}) EXPECT_EQ(recover_shard(shard_index), "");
   wait_until_healthy();
+}
+
+/// Answers reads after 1 ms, and counts them.
+class CountingStore final : public detail::RequestStore {
+ public:
+  explicit CountingStore(crpc::testing::Simulation& simulation) : simulation_(simulation) {}
+
+  std::vector<ShardRecord> records;
+  std::size_t read_count = 0;
+  std::size_t listing_count = 0;
+
+ private:
+  void submit_request(detail::StoreRequest request, ReplyCallback callback) override {
+    ++(request.shard_index ? read_count : listing_count);
+    simulation_.schedule_task(1ms, [this, index = request.shard_index, callback = std::move(callback)] {
+      callback({.records = index ? std::vector{records[*index]} : records});
+    });
+  }
+
+  crpc::testing::Simulation& simulation_;
+};
+
+TEST(StartBarrier, LargeServiceWaitsWithFewRequestsAndStartsSoon) {
+  constexpr std::uint32_t kShardCount = 400;
+  crpc::testing::Simulation simulation;
+  CountingStore store(simulation);
+  for (std::uint32_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
+    ShardRecord& record = store.records.emplace_back(
+        ShardRecord{.shard_index = shard_index, .shard_count = kShardCount, .is_commit_final = true});
+    for (std::size_t index = 0; index < kReplicaCount; ++index)
+      record.addresses[index].port = static_cast<std::uint16_t>(1 + index);
+  }
+  std::deque<detail::StartBarrier> barriers;
+  for (ShardRecord& record : store.records) {
+    for (const Address& address : record.addresses) {
+      const auto report_shards = [&](const std::vector<std::uint32_t>& shard_indexes) {
+        if (shard_indexes.empty() && address == record.addresses.front()) record.epoch = 1;
+        return record.epoch == 0;
+      };
+      const detail::StartBarrier::Context context{"list", store,
+                                                  [&](Duration delay, std::function<void()> task) {
+                                                    simulation.schedule_task(delay, std::move(task));
+                                                  },
+                                                  [](const std::function<void()>& task) { task(); },
+                                                  report_shards};
+      barriers.emplace_back(context, store.records, record, address).start_reading();
+    }
+  }
+  simulation.run_for(100s);
+  EXPECT_EQ(std::ranges::count(store.records, 0U, &ShardRecord::epoch), kShardCount);
+  EXPECT_LE(store.read_count, 100 * 400);
+  EXPECT_LE(store.listing_count, 100 * 17);
+  for (ShardRecord& record : store.records) record.is_commit_final = false;
+  simulation.run_for(2100ms);
+  EXPECT_EQ(std::ranges::count(store.records, 1U, &ShardRecord::epoch), kShardCount);
 }
 
 }  // namespace
