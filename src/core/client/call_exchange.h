@@ -43,6 +43,7 @@ class CallExchange {
   bool has_room_to_overtake() const { return requests_.get_unsent_bytes() < max_unsent_bytes_ / 8 * 7; }
   /// While it is set, has_room is false.
   void set_admission_paused(bool is_paused) { is_admission_paused_ = is_paused; }
+  bool is_admission_paused() const { return is_admission_paused_; }
   /// Call it before the first call. `resolver` outlives the exchange, and knows it by `connection_id`.
   void attach_resolver(CallResolver& resolver, std::uint64_t connection_id) {
     resolver_ = &resolver;

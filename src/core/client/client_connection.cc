@@ -429,8 +429,9 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
       error && link_->exchange.is_blocking_session())
     return close_immediately(*error, false, now);
   if (liveness_.is_suspect()) link_->exchange.get_transfers().yield_response_memory();
+  // A resolver holds calls back until its own, which have no deadline, have opened the connection.
   const bool has_waiting_call =
-      link_->exchange.get_unsent_count() > 0 ||
+      link_->exchange.get_unsent_count() > 0 || link_->exchange.is_admission_paused() ||
       (takes_new_calls() &&
        (peer_.queued_count > 0 || peer_.health.get_demand_time() > link_->recovery.get_last_send_time()));
   if (state_ == State::kEstablished && !has_waiting_call &&
