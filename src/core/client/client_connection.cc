@@ -158,10 +158,13 @@ void ClientConnection::handle_welcome(const ReceivedWelcome& received) {
   link_.emplace(context_, queues_, peer_, liveness_, *channel, received.welcome,
                 handshake_.estimate_rtt(arrival_time));
   link_->recovery.record_handshake_rtt(arrival_time - handshake_.get_exchange_start_time(), arrival_time);
+  if (const auto* source =
+          ResumptionSource::find_source(context_.resumption_sources, get_route().address, arrival_time))
+    liveness_.inherit_batch_cost(source->liveness);
   if (resumption_root)
     resumption_source_ =
         std::make_unique<ResumptionSource>(context_.resumption_sources, get_route().address, received.welcome,
-                                           *resumption_root, link_->recovery);
+                                           *resumption_root, link_->recovery, liveness_);
   route_.attach_link(*link_, received.source);
   change_server(peer_, link_->incarnation, arrival_time);
   apply_server_limits(peer_);

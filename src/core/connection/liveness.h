@@ -34,6 +34,9 @@ class Liveness {
     max_hello_interval_ = std::max(timeout / 4, ProbeBackoff::kMaxInterval);
   }
 
+  /// See ProbeBackoff.
+  void inherit_batch_cost(const Liveness& other) { backoff_.inherit_batch_cost(other.backoff_); }
+
   /// The server has sent WELCOME. All members below require that. `recovery` outlives this object's use.
   void start_monitoring(LossRecovery& recovery, Duration server_idle_timeout);
 

@@ -37,6 +37,9 @@ class ProbeBackoff {
     batch_cost_ = std::clamp(ack_delay, kMinBatchCost, batch_cost_);
     round_duration_ = (client_count - 1) * batch_cost_;
   }
+  /// `other` is of an older connection to the same server. The first packets of a connection may all wait
+  /// behind those of other new clients, and so not show the cost of a batch.
+  void inherit_batch_cost(const ProbeBackoff& other) { batch_cost_ = other.batch_cost_; }
   /// Returns the time in which the server answers one packet of each other client.
   Duration get_round_duration() const { return round_duration_; }
 

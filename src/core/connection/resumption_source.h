@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "core/recovery/loss_recovery.h"
+#include "core/connection/liveness.h"
 #include "crpc/address.h"
 #include "crypto/secret_tree.h"
 
@@ -14,12 +14,13 @@ class ResumptionSource {
   /// All of an endpoint, by server address.
   using Index = std::multimap<Address, ResumptionSource*>;
 
-  /// `index` and `connection_recovery` outlive it.
+  /// The references outlive it.
   ResumptionSource(Index& index, const Address& address, const Welcome& welcome, const ResumptionSecret& root,
-                   const LossRecovery& connection_recovery)
+                   const LossRecovery& recovery, const Liveness& connection_liveness)
       : connection_id(welcome.connection_id),
         secrets(root),
-        recovery(connection_recovery),
+        liveness(connection_liveness),
+        recovery_(recovery),
         idle_timeout_(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})),
         index_(index),
         entry_(index.emplace(address, this)) {}
@@ -31,7 +32,7 @@ class ResumptionSource {
   static ResumptionSource* find_source(const Index& index, const Address& address, TimePoint now) {
     for (auto [begin, entry] = index.equal_range(address); entry != begin;) {
       ResumptionSource* const source = (--entry)->second;
-      const TimePoint ack_time = source->recovery.get_acked_send_time();
+      const TimePoint ack_time = source->recovery_.get_acked_send_time();
       if (ack_time != TimePoint{} && now < ack_time + source->idle_timeout_ && !source->secrets.empty())
         return source;
     }
@@ -41,9 +42,10 @@ class ResumptionSource {
   /// The one that the server issued.
   const std::uint64_t connection_id;
   SecretTree secrets;
-  const LossRecovery& recovery;
+  const Liveness& liveness;
 
  private:
+  const LossRecovery& recovery_;
   const Duration idle_timeout_;
   Index& index_;
   const Index::iterator entry_;
