@@ -221,10 +221,17 @@ class DataDirectory final : public LogStorage {
       }
     }
     segment_writer_->write_group();
+    // Operations accumulate only on a busy lane, whose next group would wait for work after the sync.
+    const bool is_lane_busy = group_.size() > 1;
+    if (is_lane_busy) {
+      segment_writer_->start_writeback();
+      marker_->prepare_renewal();
+    }
+    segment_writer_->sync_group();
     durable_operation_ += group_.size();
     wake_();
     group_.clear();
-    marker_->prepare_renewal();
+    if (!is_lane_busy) marker_->prepare_renewal();
     for (const std::string& name : segment_writer_->prepare_next_group()) {
       post_disk_task(DiskLane::kBackground, [this, name] { files_->remove_file(name); });
     }

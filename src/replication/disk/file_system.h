@@ -23,6 +23,8 @@ class File {
   /// Writes the concatenation of `parts`. After an error, any prefix may have been written.
   virtual void write_bytes(std::uint64_t offset, std::span<const ByteView> parts) = 0;
   virtual void truncate(std::uint64_t size) = 0;
+  /// Starts to write the contents to the disk, without waiting. The next sync_data reports any error.
+  virtual void start_writeback() = 0;
   /// Makes the contents and the size durable, but not the name.
   virtual void sync_data() = 0;
 

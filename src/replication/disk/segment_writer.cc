@@ -108,8 +108,7 @@ void SegmentWriter::add_record(RecordType type, ByteView prefix, ByteView payloa
   segments_.valid_bytes += sizeof(FileRecordHeader) + prefix.size() + payload.size();
 }
 
-void SegmentWriter::write_group() {
-  file_->write_bytes(segments_.synced_bytes, pending_parts_);
+void SegmentWriter::sync_group() {
   file_->sync_data();
   segments_.synced_bytes = segments_.valid_bytes;
   pending_parts_.clear();
@@ -130,6 +129,7 @@ void SegmentWriter::repair_tail() {
   file_->read_bytes(segments_.synced_bytes, tail);
   pending_parts_.emplace_back(tail);
   write_group();
+  sync_group();
   files_.sync_directory();
   write_sync_mark(*file_, make_sync_mark(get_identity(), segments_.valid_bytes, false));
 }
@@ -149,6 +149,7 @@ void SegmentWriter::start_segment() {
   if (has_spare) spare_names_.pop_back();
   file_ = open_segment(files_, spare_name, has_spare ? OpenMode::kUpdate : OpenMode::kCreateEmpty);
   write_group();
+  sync_group();
   files_.rename_file(spare_name, name);
   files_.sync_directory();
   file_ = open_segment(files_, name, OpenMode::kUpdate);  // So that errors state this name.

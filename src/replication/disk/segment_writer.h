@@ -22,14 +22,17 @@ class SegmentWriter {
   /// Removes a torn tail, and makes the rest of `segments` durable. Starts the log of a new directory.
   SegmentWriter(FileSystem& files, SegmentSet segments, std::uint64_t segment_bytes);
 
-  // These add to the next group. `entry` must stay valid until that is written.
+  // These add to the next group. `entry` must stay valid until that is synced.
   void add_epoch(const ShardIdentity& shard, Epoch epoch);
   void add_entry(LogIndex index, const LogEntry& entry);
   void add_checkpoint(const CheckpointCommit& commit);
 
-  /// Writes and syncs the group.
-  void write_group();
-  /// The work after write_group that its callers need not wait for. Returns the names of files to remove.
+  void write_group() { file_->write_bytes(segments_.synced_bytes, pending_parts_); }
+  /// Lets the disk work on the written group until sync_group.
+  void start_writeback() { file_->start_writeback(); }
+  /// Makes the written group durable.
+  void sync_group();
+  /// The work after sync_group that its callers need not wait for. Returns the names of files to remove.
   std::vector<std::string> prepare_next_group();
 
   /// Returns whether `name` is a file of a data directory that this log no longer needs.

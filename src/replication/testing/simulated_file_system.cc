@@ -49,6 +49,8 @@ class SimulatedFileSystem::SimulatedFile final : public File {
                                          std::max(size, old_size) - std::min(size, old_size));
   }
 
+  void start_writeback() override {}
+
   void sync_data() override {
     owner_.count_operation("sync", name_);
     inode_->durable_bytes.resize(get_size());

@@ -300,6 +300,20 @@ TEST(DataDirectory, EntriesDoNotWaitForCheckpointWrites) {
   EXPECT_GT(log.get_storage().get_progress().queued_checkpoint_bytes, 400U);
 }
 
+TEST(DataDirectory, NextMarkerPrecedesTheSyncOnlyOnABusyLane) {
+  for (const LogIndex entry_count : {1, 2}) {
+    SimulatedDirectory directory;
+    ModelledLog log = directory.open_log();
+    for (LogIndex index = 1; index <= entry_count; ++index) log.append_entry(index, "entry");
+    // The rename of the marker, and the write of the group.
+    directory.disk.get_file_system().fail_after_operations(2);
+    directory.sync_log(log);
+    EXPECT_THAT(log.get_storage().get_progress().error,
+                HasSubstr(entry_count == 1 ? "cannot sync" : "cannot create"));
+    EXPECT_FALSE(log.is_durable());
+  }
+}
+
 TEST(DataDirectory, FullDiskIsAFinalErrorThatNamesTheFile) {
   SimulatedDirectory directory;
   const LogModel sample = directory.write_sample();
