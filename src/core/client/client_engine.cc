@@ -297,9 +297,9 @@ void ClientEngine::abandon_calls(TimePoint now) {
   }
   std::ranges::sort(cancellations, {}, &Abandonment::id);
   const CallSelector select_call = [&](const Call& call) -> std::optional<CallError> {
-    for (const Abandonment& entry :
-         std::ranges::equal_range(cancellations, CallId{call.id}, {}, &Abandonment::id)) {
-      if (CallQueues::is_call_of(call, *entry.session)) return kCallCancelled;
+    for (auto entry = std::ranges::lower_bound(cancellations, CallId{call.id}, {}, &Abandonment::id);
+         entry != cancellations.end() && entry->id == call.id; ++entry) {
+      if (CallQueues::is_call_of(call, *entry->session)) return kCallCancelled;
     }
     return call.session->is_closed ? std::optional(kSessionClosed) : std::nullopt;
   };
