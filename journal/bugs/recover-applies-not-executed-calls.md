@@ -37,8 +37,11 @@ The simulator's check `rejected-entry` compares each such statement with what la
 **What remains.** A primary's copy is the same whether a backup has stored its last entries or not. In one case they were confirmed, by it or its successor, and in the other the successor has rejected them. Syncing the commit position before each response would shorten that tail,
 at the cost of a second sync, but not remove it. So the tool has no default any more: it prints both values, and its JSON has no `accept_loss_after`.
 
-The argument needs the backup's own directory to take part in later takeovers. It does not hold for a directory that was replaced, by an empty one or an older copy, while its last entry was on no third replica, and that is brought back for a recovery after all its successors are lost.
+The check also found a backup that stopped with such an entry, and was replaced by a process without it, in 2 of about 300,000 seeds. So a change of members now waits for the primary's whole log as of its first attempt, which replaces the wait for the adopted log
+(`ReplacementWaitsForAnUncommittedEntryThatTheOldMemberHas`).
 
-**Cost.** One `fdatasync` per backup and epoch in the background, and one at its next start.
+One exception is left. The primary loses an unsynced entry, the shard makes a cold start with an older copy of the backup's directory, and a later recovery uses the original. It then executes that entry. The simulator skips the check at such a restore.
+
+**Cost.** One `fdatasync` per backup and epoch in the background, and one at its next start. Under load, a change of members takes a commit longer.
 
 **Tests.** `RecoveryFromALoneCrashedBackupKeepsEveryConfirmedUpdate` and `ToolDoesNotChooseForTheLastEntriesOfALoneCrashedPrimary` in `consensus_test`, and `RecoverLeavesTheLastEntriesOfALonePrimaryToTheOperator` in `operations_test`.

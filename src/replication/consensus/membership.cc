@@ -1,5 +1,7 @@
 #include "replication/consensus/membership.h"
 
+#include <utility>
+
 namespace crpc::replication::detail::agreement {
 namespace {
 
@@ -27,13 +29,12 @@ void Membership::update_record(const ShardRecord& record) {
 
 void Membership::handle_tick() {
   const Duration timeout = process_.get_election_timeout();
-  // The adopted log may have committed entries that this primary does not know as such.
-  const LogIndex required_index = std::max(process_.log.get_commit_index(), adopted_index_);
-  const auto is_caught_up = [&] { return get_new_members_index() >= required_index; };
+  const auto get_required_index = [&] { return std::max(process_.log.get_commit_index(), joint_index_); };
+  const auto is_caught_up = [&] { return get_new_members_index() >= get_required_index(); };
   // Commits wait for the new set until it has caught up.
   if (phase_ == Phase::kJoint && process_.now - joint_time_ >= (is_caught_up() ? 2 * timeout : timeout / 2)) {
     phase_ = Phase::kStable;
-    abandoned_index_ = required_index;
+    abandoned_index_ = get_required_index();
   }
   const bool is_settled = phase_ == Phase::kStable && !choose_change();
   if (is_settled || records_.get_error().empty() || records_.is_store_outdated()) {
@@ -49,6 +50,8 @@ void Membership::handle_tick() {
     phase_ = Phase::kJoint;
     joint_time_ = process_.now;
     joint_round_ = process_.round;
+    if (std::exchange(joint_members_, new_members_) != new_members_)
+      joint_index_ = process_.log.get_last_index();
   }
   // The next epoch must seal both sets, and a member that has just crashed still looks current.
   const bool is_confirmed = !starts_move(new_members_) || process_.confirmed_round >= joint_round_;

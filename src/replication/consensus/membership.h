@@ -21,10 +21,8 @@ class Membership {
     kSwapSent,  ///< Both sets are needed until a newer record tells the outcome.
   };
 
-  /// `adopted_index` ends the log with which the primary has started.
-  Membership(ProcessState& process, RecordClient& records, const PeerTable& peers, const ShardRecord& record,
-             LogIndex adopted_index)
-      : process_(process), records_(records), peers_(peers), record_(record), adopted_index_(adopted_index) {}
+  Membership(ProcessState& process, RecordClient& records, const PeerTable& peers, const ShardRecord& record)
+      : process_(process), records_(records), peers_(peers), record_(record) {}
 
   const ShardRecord& get_record() const { return record_; }
   bool is_changing() const { return phase_ != Phase::kStable; }
@@ -91,12 +89,15 @@ class Membership {
   RecordClient& records_;
   const PeerTable& peers_;
   ShardRecord record_;
-  const LogIndex adopted_index_;
   Phase phase_ = Phase::kStable;
   MemberSet new_members_;
   /// When Phase::kJoint began.
   RunTime joint_time_{};
   std::uint64_t joint_round_ = 0;
+  /// The last `new_members_` of Phase::kJoint, and the last index at their first attempt. They need that
+  /// entry: an earlier primary may have committed it, and a recovery from a replaced member would execute it.
+  MemberSet joint_members_;
+  LogIndex joint_index_ = 0;
   const RunTime start_time_ = process_.now;
   /// When `record_` was last replaced.
   RunTime record_time_ = process_.now;

@@ -8,7 +8,7 @@ namespace crpc::replication::detail::agreement {
 Primary::Primary(ProcessState& process, RecordClient& records, const ShardRecord& record)
     : process_(process),
       first_index_(process.log.get_last_index() + 1),
-      membership_(process, records, peers_, record, process.log.get_last_index()),
+      membership_(process, records, peers_, record),
       copies_(process, peers_),
       departures_(process, peers_, membership_),
       quorum_time_(process.now) {

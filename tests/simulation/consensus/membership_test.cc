@@ -34,6 +34,25 @@ TEST_F(MembershipTest, RestartedProcessIsReadyOnlyAsAMember) {
   expect_convergence();
 }
 
+/// A recovery from the directory of B would execute that entry, so no later primary may reject it.
+TEST_F(MembershipTest, ReplacementWaitsForAnUncommittedEntryThatTheOldMemberHas) {
+  start_shard();
+  run_for(milliseconds(100));
+  shard->block_link(kA, kC, kEntryLane, 1);
+  shard->block_link(kB, kA, SimulatedShard::kAllLanes, 1);
+  shard->get_process(kA)->submit_command(8);
+  wait_until([&] { return get_consensus(kB).get_last_position() == get_consensus(kA).get_last_position(); });
+  shard->block_link(kA, kB, kEntryLane, 1);
+  restart_process(kB);
+  run_for(milliseconds(10));
+  shard->block_link(kB, kA, SimulatedShard::kAllLanes, -1);
+  run_for(milliseconds(500));
+  ASSERT_EQ(get_status(kB).applied_index, get_status(kA).commit_index);
+  EXPECT_EQ(shard->get_counters().member_changes, 0);
+  for (const std::size_t node_index : {kB, kC}) shard->block_link(kA, node_index, kEntryLane, -1);
+  expect_convergence();
+}
+
 TEST_F(MembershipTest, SurvivingPrimaryRebuildsBothBackups) {
   start_shard();
   restart_process(kB);

@@ -83,15 +83,16 @@ CONSENSUS_MUTATIONS = [
                         "membership_.get_record().members, [&](const Member& member) -> std::uint64_t {"
                         " const PeerReplicator* peer = peers_.find_by_id(member.id);"
                         " return peer ? peer->get_report().round : process_.round; }));"),
-    expect_violation("swap-before-catch-up", LOSS, "get_new_members_index() >= required_index", "true"),
+    expect_violation("swap-before-catch-up", LOSS, "get_new_members_index() >= get_required_index()", "true"),
     expect_violation("change-ignores-adopted-log", LOSS,
-                     "std::max(process_.log.get_commit_index(), adopted_index_)",
+                     "std::max(process_.log.get_commit_index(), joint_index_)",
                      "process_.log.get_commit_index()"),
     expect_violation("sent-swap-abandoned", LOSS, "phase_ == Phase::kJoint", "is_changing()"),
     expect_test_failure("change-never-abandoned", "ChangeThatWaitsForAJoinerIsAbandoned",
                         "phase_ == Phase::kJoint", "false"),
     expect_violation("change-needs-own-commit", "liveness", "!choose_change()",
-                     "!choose_change() || process_.log.get_commit_index() <= adopted_index_"),
+                     "!choose_change() ||"
+                     " process_.log.get_position(process_.log.get_commit_index()).epoch < record_.epoch"),
     expect_violation("removed-primary-counts", LOSS, "counted.id == process_.self.id",
                      "counted.id == process_.self.id ||"
                      " (&counted == &members[0] && !contains_member(members, process_.self.id))"),
