@@ -13,7 +13,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A member that was being replaced could not recover its shard](replaced-member-cannot-recover.md)
 - [Stored responses block a former primary's log (open)](stored-responses-block-the-log.md)
 - [After a short pause, watches saturate a client thread with many shard connections](watches-saturate-a-client-thread.md)
-- [A primary with a lossy link never hands over, and an unreachable one does so late (open)](lossy-primary-never-hands-over.md)
+- [A primary with a lossy link never hands over, and an unreachable one does so late](lossy-primary-never-hands-over.md)
 - [Clients that fetch their results after a takeover cause further handovers](resolving-clients-cause-handovers.md)
 - [A default session keeps 32 calls in flight to a shard with slow commits (open)](default-session-keeps-32-slots.md)
 - [Jitter between replicas slows a rebuild (open)](jitter-slows-rebuild.md)
@@ -91,7 +91,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Each refresh of a long list of host names stalled the client's thread](host-list-refresh-stalls-client.md)
 - [One IPv6 replica stops an IPv4 client at the next takeover](ipv6-backup-stalls-ipv4-client.md)
 - [Large results make a shard refuse small commands of the same method (open)](large-results-refuse-small-commands.md)
-- [Mixed election timeouts make a backup's readiness flap (open)](mixed-election-timeouts-flap-readiness.md)
+- [Mixed election timeouts make a backup's readiness flap](mixed-election-timeouts-flap-readiness.md)
 - [A moved primary wrote entry version 2 while a member ran version 0.2.0](moved-primary-writes-format-2.md)
 - [A new sharded session was bound to a cluster that no longer existed](new-session-inherits-former-cluster.md)
 - [A session per call opened a connection for most calls](session-per-request-reconnects.md)
@@ -114,7 +114,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [The commands of `submit_command` wait in memory without a limit (open)](submitted-commands-have-no-limit.md)
 - [A shard admits more slow operations than it can run in time (open)](expired-queries-block-the-shard.md)
 - [One session with a long timeout makes a shard refuse all other calls (open)](one-batch-client-starves-the-shard.md)
-- [A long command resets every client connection of the shard (open)](long-command-resets-all-connections.md)
+- [A long command resets every client connection of the shard](long-command-resets-all-connections.md)
 - [A burst of large query results deposes a healthy primary (open)](large-results-cause-takeovers.md)
 
 ## Congestion, overload and loss

@@ -1,4 +1,4 @@
-# A primary with a lossy link never hands over, and an unreachable one does so late (open)
+# A primary with a lossy link never hands over, and an unreachable one does so late
 
 **Found by** a model tester, on real processes.
 
@@ -8,6 +8,6 @@
 **Cause, from reading the code.** Only silence counts. Enough heartbeats pass a lossy link to prevent a takeover, and a client reports the primary to the backups only while none of its connections gets an
 answer. `PeerMonitor` compares the counts of those clients once a second, and needs two such rounds in a row. The failures themselves come from [the rate on a lossy path](heavy-loss.md).
 
-**No fix was tried yet.** `crpc shard transfer` ends the failures.
+**Fix.** The backups ping the primary and each other, count late pings and lost packets, and report cut-off clients as soon as they have any. See [choosing the primary](../choosing-the-primary.md).
 
-**Tests.** `PrimaryWhoseLinkLosesAThirdHandsOver` and `PrimaryThatNoClientReachesHandsOverWithinTheDefaultTimeout`, expected failures.
+**Tests.** `PrimaryWhoseLinkLosesAThirdHandsOver` and `PrimaryThatNoClientReachesHandsOverWithinTheDefaultTimeout` of `PrimaryChoiceTest`.

@@ -11,6 +11,13 @@ constexpr std::string_view kNanosecondsSuffix = "_nanoseconds";
 
 double convert_to_seconds(std::uint64_t nanoseconds) { return static_cast<double>(nanoseconds) / 1e9; }
 
+/// Prometheus expects base units, so a `name` in nanoseconds becomes one in seconds.
+std::string make_metric_name(std::string name, std::string_view type) {
+  if (name.ends_with(kNanosecondsSuffix))
+    name.replace(name.size() - kNanosecondsSuffix.size(), std::string::npos, "_seconds");
+  return type == "counter" ? name + "_total" : name;
+}
+
 /// Returns the comma-separated `labels` with one more, unless its `value` is empty.
 std::string add_label(std::string labels, std::string_view name, std::string_view value) {
   if (value.empty()) return labels;
@@ -59,8 +66,8 @@ class PrometheusWriter {
 
   std::string format_number(const std::string& name, std::string_view type, std::string_view description,
                             std::uint64_t value) && {
-    declare_metric(type == "counter" ? name + "_total" : name, type, description);
-    write_sample("", value);
+    declare_metric(make_metric_name(name, type), type, description);
+    write_number("", name, value);
     return std::move(output_);
   }
 
@@ -133,17 +140,17 @@ class PrometheusWriter {
                    labels.empty() ? "" : "{", labels, labels.empty() ? "" : "}", value);
   }
 
-  /// Prometheus expects base units, so a `name` in nanoseconds becomes one in seconds.
+  void write_number(const std::string& labels, std::string_view name, std::uint64_t value) {
+    name.ends_with(kNanosecondsSuffix) ? write_sample(labels, convert_to_seconds(value))
+                                       : write_sample(labels, value);
+  }
+
   template <class Values>
-  void write_counters(std::string name, std::string_view type, std::string_view description,
+  void write_counters(const std::string& name, std::string_view type, std::string_view description,
                       RowSource<Values> visit_rows, Counter Values::*counter) {
-    const bool is_duration = name.ends_with(kNanosecondsSuffix);
-    if (is_duration) name.replace(name.size() - kNanosecondsSuffix.size(), std::string::npos, "_seconds");
-    write_metric(type == "counter" ? name + "_total" : name, type, description, visit_rows,
+    write_metric(make_metric_name(name, type), type, description, visit_rows,
                  [&](const std::string& labels, const Values& values) {
-                   const std::uint64_t value = values.*counter;
-                   is_duration ? write_sample(labels, convert_to_seconds(value))
-                               : write_sample(labels, value);
+                   write_number(labels, name, values.*counter);
                  });
   }
 

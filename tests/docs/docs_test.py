@@ -110,6 +110,7 @@ class DocsTest(unittest.TestCase):
     def test_metrics_lists_exactly_those_of_replicas(self) -> None:
         header = read_file("include/crpc/replication/replica_status.h")
         expected_names = {"commit_latency_seconds", *re.findall(r"^  X\((\w+),", header, re.MULTILINE)}
+        expected_names = {name.replace("_nanoseconds", "_seconds") for name in expected_names}
         rows = re.findall(r"^\|.*", read_section("metrics.md", "Replicas"), re.MULTILINE)
         self.assertEqual(set(re.findall(r"`(\w+)`", " ".join(rows))), expected_names)
 

@@ -94,7 +94,7 @@ struct ReplicaStatus {
   X(member_changes, counter, "Changes of members that the replica has made")                       \
   X(store_errors, counter, "Requests to the configuration store that failed")                      \
   X(takeovers, counter, "Times that the replica became the primary")                               \
-  X(election_timeout_ms, gauge, "The present election timeout, which recent stalls raise")         \
+  X(election_timeout_nanoseconds, gauge, "The election timeout, which recent stalls raise")        \
   X(commit_index, gauge, "The last entry that the replica knows to be committed")                  \
   X(applied_index, gauge, "The last entry that the replica has applied")                           \
   X(lag_entries, gauge, "On a primary: committed entries that the slowest replica lacks")          \

@@ -23,6 +23,7 @@ class GapTracker {
   /// Gaps older than `max_lag` are discarded.
   void record_gap(std::uint64_t first_number, std::uint64_t missing_count, TimePoint now, Duration max_lag) {
     missing_count_ += missing_count;
+    total_missing_count_ += static_cast<std::int64_t>(missing_count);
     while (!gaps_.empty() && (gaps_.size() >= kMaxGapCount || now - gaps_.front().time > max_lag))
       gaps_.pop_front();
     gaps_.push_back({first_number, now});
@@ -31,12 +32,15 @@ class GapTracker {
   /// Returns how long ago packet `number` was first overtaken, or Duration::max() if its gap was discarded.
   Duration record_late_packet(std::uint64_t number, TimePoint now) {
     if (missing_count_ > 0) --missing_count_;
+    --total_missing_count_;
     for (std::size_t index = gaps_.size(); index > 0; --index) {
       if (gaps_[index - 1].first_number <= number) return now - gaps_[index - 1].time;
     }
     return Duration::max();
   }
 
+  /// Since the start. A late packet lowers it again.
+  std::int64_t get_missing_count() const { return total_missing_count_; }
   double get_loss_rate() const {
     return static_cast<double>(missing_count_) /
            static_cast<double>(std::max(packet_count_, kMinSampleCount));
@@ -60,6 +64,7 @@ class GapTracker {
   RingQueue<Gap> gaps_;
   std::uint64_t packet_count_ = 0;
   std::uint64_t missing_count_ = 0;
+  std::int64_t total_missing_count_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -137,6 +137,10 @@ class LossRecovery {
   double get_round_trip_loss_rate() const {
     return request_gaps_.get_loss_rate() + reply_gaps_.get_loss_rate();
   }
+  /// Of both directions. See GapTracker::get_missing_count.
+  std::int64_t get_missing_count() const {
+    return request_gaps_.get_missing_count() + reply_gaps_.get_missing_count();
+  }
   /// See GapTracker::get_unsampled_fraction.
   double get_unsampled_fraction() const { return request_gaps_.get_unsampled_fraction(); }
   /// Returns how long a packet may lag behind a later one before it counts as lost.

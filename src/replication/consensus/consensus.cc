@@ -535,6 +535,10 @@ void Consensus::handle_store_reply(StoreRequestId id, const StoreReply& reply) {
   implementation_->handle_store_reply(id, reply);
 }
 
+void Consensus::set_peer_election_timeout(Duration timeout) {
+  implementation_->process_.peer_election_timeout = timeout;
+}
+
 TimePoint Consensus::poll(TimePoint now) { return implementation_->poll(now); }
 
 ConsensusRole Consensus::get_role() const { return implementation_->get_role(); }
@@ -583,10 +587,14 @@ BarrierId Consensus::start_barrier() {
 
 BarrierId Consensus::get_confirmed_barrier() const { return implementation_->process_.confirmed_round; }
 
-std::string Consensus::request_handover(const std::optional<Address>& target) {
+std::string Consensus::request_handover(const std::optional<Address>& target, bool is_slow) {
   if (!implementation_->primary_) return "this replica is not the primary";
   if (implementation_->records_.is_store_outdated()) return implementation_->records_.get_error();
-  return implementation_->primary_->get_departures().request_handover(target);
+  return implementation_->primary_->get_departures().request_handover(target, is_slow);
+}
+
+bool Consensus::has_slow_predecessor() const {
+  return implementation_->primary_ && implementation_->primary_->get_departures().has_slow_predecessor();
 }
 
 void Consensus::request_leave() {

@@ -77,6 +77,8 @@ class Consensus {
   /// A `peer` that list_silent_peers has returned in `epoch` is alive, but too busy to send. It postpones a
   /// backup's takeover, and the lapse of a primary's quorum.
   void excuse_silence(const Address& peer, Epoch epoch);
+  /// The longest ConsensusOptions::election_timeout of the other members, whose heartbeats follow their own.
+  void set_peer_election_timeout(Duration timeout);
   /// Runs the timers, and the work that the inputs, the storage and the snapshots have made possible. Call it
   /// after any of these, and by the time that it returns. It is cheap when there is nothing to do.
   TimePoint poll(TimePoint now);
@@ -119,8 +121,11 @@ class Consensus {
 
   /// Asks the member at `target`, or else the most current one, to take over. This primary serves until then.
   /// Returns why that is impossible, or an empty string. It has happened when get_epoch() changes. The
-  /// request expires after ten election timeouts.
-  std::string request_handover(const std::optional<Address>& target);
+  /// request expires after ten election timeouts. `is_slow`: the reason is this process's slowness.
+  std::string request_handover(const std::optional<Address>& target, bool is_slow = false);
+  /// True on a primary whose predecessor was recently replaced for its slowness. If this one is slow too, the
+  /// cause is probably the load, and a further handover would only add a gap.
+  bool has_slow_predecessor() const;
   /// Starts a graceful stop: a primary hands over, and a member asks the primary whether the other two are
   /// current. Only one member at a time gets that permission, so can_leave may never become true.
   void request_leave();

@@ -16,7 +16,13 @@ constexpr int kSlowSuccessorTimeouts = 1200;
 }  // namespace
 
 bool Departures::is_slow() const {
-  return process_.now - prompt_time_ > kMaxSlowTimeouts * process_.options.election_timeout;
+  return (successor_id_ != 0 && is_handover_for_slowness_) ||
+         process_.now - prompt_time_ > kMaxSlowTimeouts * process_.options.election_timeout;
+}
+
+bool Departures::has_slow_predecessor() const {
+  return process_.slow_epoch == process_.get_epoch() - 1 &&
+         process_.now - start_time_ < kSlowSuccessorTimeouts * process_.options.election_timeout;
 }
 
 bool Departures::may_leave(const PeerReplicator& peer) const {
@@ -25,7 +31,7 @@ bool Departures::may_leave(const PeerReplicator& peer) const {
          (id == leaver_id_ || !membership_.is_possible_member(id));
 }
 
-std::string Departures::request_handover(const std::optional<Address>& target) {
+std::string Departures::request_handover(const std::optional<Address>& target, bool is_slow) {
   if (target == process_.self.address) return fmt::format("{} is the primary already", target->to_string());
   const PeerReplicator* successor = nullptr;
   if (target) {
@@ -42,7 +48,8 @@ std::string Departures::request_handover(const std::optional<Address>& target) {
     if (successor == nullptr) return "no other member is current and staying";
   }
   successor_id_ = successor->get_process().id;
-  handover_deadline_ = process_.now + 10 * process_.options.election_timeout;
+  is_handover_for_slowness_ = is_slow;
+  handover_deadline_ = process_.now + 10 * process_.get_election_timeout();
   return {};
 }
 
@@ -89,9 +96,7 @@ bool Departures::detect_slowness() {
   if (!has_backup) prompt_time_ = process_.now;
   // If a handover has not helped, the cause is the load, and each further one would only add a gap.
   const bool has_progress = received_index > std::exchange(received_index_, received_index);
-  if (has_progress && process_.slow_epoch == process_.get_epoch() - 1 &&
-      process_.now - start_time_ < kSlowSuccessorTimeouts * timeout)
-    prompt_time_ = process_.now;
+  if (has_progress && has_slow_predecessor()) prompt_time_ = process_.now;
   if (received_index >= probe_index_) {
     if (process_.now - probe_time_ <= timeout) prompt_time_ = process_.now;
     probe_index_ = log.get_last_index();

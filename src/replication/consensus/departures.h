@@ -19,12 +19,13 @@ class Departures {
 
   /// Zero if there is none.
   MemberId get_successor_id() const { return successor_id_; }
-  /// Whether entries have been slow to reach a majority for long.
+  /// Whether entries have been slow to reach a majority for long, or slowness is why it hands over.
   bool is_slow() const;
+  bool has_slow_predecessor() const;
   bool may_leave(const PeerReplicator& peer) const;
 
   /// See Consensus::request_handover.
-  std::string request_handover(const std::optional<Address>& target);
+  std::string request_handover(const std::optional<Address>& target, bool is_slow = false);
   void handle_tick();
 
  private:
@@ -39,6 +40,7 @@ class Departures {
   const Membership& membership_;
   MemberId successor_id_ = 0;
   RunTime handover_deadline_{};
+  bool is_handover_for_slowness_ = false;
   /// The one member that may stop. It counts as gone until it is replaced.
   MemberId leaver_id_ = 0;
   /// It becomes that one when the members have answered that round and stored that index.

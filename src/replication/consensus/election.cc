@@ -61,7 +61,10 @@ void Election::start_epoch() { votes_.clear(); }
 void Election::handle_tick() {
   const ShardRecord* record = records_.get_record();
   const Duration timeout = process_.get_election_timeout();
-  if (record == nullptr || (process_.get_epoch() > 0 && process_.hears_primary())) return;
+  // An operator's recovery finds a former member by its requests, so stalls do not postpone the first one.
+  const bool is_waiting =
+      process_.primary_address ? process_.hears_primary() : get_silence() < process_.options.election_timeout;
+  if (record == nullptr || (process_.get_epoch() > 0 && is_waiting)) return;
   // A new revision revokes the vote, because no creation that has used it can land afterwards.
   if (process_.leave_state != LeaveState::kStaying && may_become_first_member() &&
       process_.now - creation_vote_.time >= kCreationTimeouts * timeout)

@@ -32,7 +32,9 @@ struct ProcessState {
 
   Epoch get_epoch() const { return version.epoch; }
   /// How long a silent peer counts as alive. Intervals, and limits of many timeouts, use that of `options`.
-  Duration get_election_timeout() const { return stalls.get_election_timeout(); }
+  Duration get_election_timeout() const {
+    return std::max(stalls.get_election_timeout(), peer_election_timeout);
+  }
   Duration get_tick_interval() const { return options.election_timeout / 10; }
   /// The longest regular interval between two messages of a primary to a backup, and between its reports.
   Duration get_heartbeat_interval() const { return get_tick_interval() * 3 / 2; }
@@ -73,6 +75,8 @@ struct ProcessState {
   const Member self;
   RunTime now{};
   StallMonitor stalls{options.election_timeout};
+  /// See Consensus::set_peer_election_timeout.
+  Duration peer_election_timeout{};
 
   /// It follows the record while the epoch is zero, and is then fixed.
   ShardIdentity shard;

@@ -77,8 +77,11 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
       expiry_(options.resolution_timeout, options.server.tuning.idle_timeout, options.election_timeout),
       probe_(*consensus_, peers_, options.election_timeout),
       releases_(consensus_->get_status().self.id, methods, compute_release_id(state_machine)),
-      monitor_(assignment.address, *consensus_, checksums_, serving_, peers_, releases_,
-               make_warning_callback()),
+      observer_(assignment.address, *consensus_, peers_, options.election_timeout, endpoint_,
+                [this] { return shard_map_.count_cut_off_clients(); }),
+      handover_policy_(*consensus_, serving_, make_warning_callback()),
+      monitor_(assignment.address, *consensus_, checksums_, observer_, peers_, releases_, log_port_,
+               options.election_timeout, make_warning_callback()),
       shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,
                  endpoint_, mailbox_),
       witness_({service_, *options.store,
@@ -232,9 +235,11 @@ TimePoint LogThread::advance_log(TimePoint now) {
     pipeline_.set_entry_version(releases_.get_entry_version());
     pipeline_.gather_batches(now, host_.get_wall_time());
     pipeline_.publish_backlog(now);
+    handover_policy_.poll(now, state_.get_last_handle());
     next_time = std::min(next_time, pipeline_.get_gather_time());
   }
   monitor_.poll(now);
+  observer_.poll(now);
   // This poll sends what the steps above have made due. It may also change the role or return the state.
   const bool was_state_lent = snapshots_.is_state_lent;
   next_time = std::min(next_time, consensus_->poll(now));
@@ -339,6 +344,7 @@ void LogThread::request_leave() {
 
 void LogThread::handle_consensus_request(ServerCall& call, const Buffer& request) {
   if (has_failed() || !is_started_) return call.refuse(serving_.get_refusal_reason());
+  if (request.size() == kPingBytes) return call.respond(request.get_view());
   // The source of a snapshot applies no command, but every commit waits for its acknowledgement.
   if (snapshots_.is_state_lent && request.size() <= kMaxFragmentedBytes)
     crpc::detail::EventLoop::get_loop(endpoint_).record_task_calls(request.size() / kEntryBytesPerCommand);
@@ -349,8 +355,11 @@ void LogThread::handle_consensus_request(ServerCall& call, const Buffer& request
   request_turn();
 }
 
-void LogThread::handle_report_request(ServerCall call) const {
-  has_failed() ? call.refuse(failure_) : monitor_.answer_request(call, shard_map_.count_cut_off_clients());
+void LogThread::handle_report_request(ServerCall call) {
+  if (has_failed()) return call.refuse(failure_);
+  if (const std::optional<PrimaryObservation> observation = decode_observation(call.request()))
+    handover_policy_.record_observation(*observation, endpoint_.get_time());
+  monitor_.answer_request(call, shard_map_.count_cut_off_clients());
 }
 
 void LogThread::handle_shard_map_request(ServerCall call) {

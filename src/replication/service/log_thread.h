@@ -7,6 +7,7 @@
 #include "replication/service/busy_primary_probe.h"
 #include "replication/service/command_pipeline.h"
 #include "replication/service/connection_expiry.h"
+#include "replication/service/handover_policy.h"
 #include "replication/service/offload_policy.h"
 #include "replication/service/peer_monitor.h"
 #include "replication/service/replica_host.h"
@@ -54,7 +55,7 @@ class LogThread final : private ConsensusHost {
 
   // The handlers of reserved methods.
   void handle_consensus_request(ServerCall& call, const Buffer& request);
-  void handle_report_request(ServerCall call) const;
+  void handle_report_request(ServerCall call);
   void handle_shard_map_request(ServerCall call);
 
   ReplicaStatus refresh_status();
@@ -148,6 +149,8 @@ class LogThread final : private ConsensusHost {
   ConnectionExpiry expiry_;
   BusyPrimaryProbe probe_;
   PeerReleases releases_;
+  PrimaryObserver observer_;
+  HandoverPolicy handover_policy_;
   PeerMonitor monitor_;
   ShardMapService shard_map_;
   ShardWitness witness_;

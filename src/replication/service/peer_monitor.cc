@@ -10,9 +10,10 @@ static auto tie_fields(FieldOrder, ChecksumMark& value) { return std::tie(value.
 static auto tie_fields(FieldOrder, ReleaseProfile& value) {
   return std::tie(value.member_id, value.max_entry_version, value.methods, value.release_id);
 }
+static auto tie_fields(FieldOrder, LogPort& value) { return std::tie(value.token, value.port); }
 static auto tie_fields(FieldOrder, PeerReport& value) {
   return std::tie(value.epoch, value.cut_off_client_count, value.marks, value.profile,
-                  value.silent_member_ids);
+                  value.silent_member_ids, value.log_port, value.election_timeout_us);
 }
 
 void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_count) const {
@@ -20,6 +21,8 @@ void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_
   // After an operator's recovery, any other process may have other entries at the same indices.
   if (consensus_.is_ready()) report = {consensus_.get_epoch(), cut_off_client_count, history_.list_marks()};
   report.profile = releases_.make_own_profile();
+  report.log_port = log_port_;
+  report.election_timeout_us = static_cast<std::uint32_t>(election_timeout_ / std::chrono::microseconds(1));
   constexpr int kMaxUnansweredCount = 3;
   std::vector<MemberId>& silent_ids = report.silent_member_ids.emplace();
   for (const auto& [id, link] : links_) {
@@ -33,6 +36,7 @@ void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_
 }
 
 void PeerMonitor::poll(TimePoint now) {
+  update_election_timeout();
   if (std::exchange(has_new_report_, false) && reports_.size() == kReplicaCount - 1) compare_checksums();
   const bool is_ready = consensus_.is_ready();
   const bool has_become_ready = is_ready && !std::exchange(was_ever_ready_, true);
@@ -40,7 +44,6 @@ void PeerMonitor::poll(TimePoint now) {
   if (is_round_due) {
     next_round_time_ = now + std::chrono::seconds(1);
     compare_with_primary();
-    compare_client_counts();
     check_backup_link();
     reports_.clear();
     releases_.start_round();
@@ -70,13 +73,22 @@ void PeerMonitor::request_reports() {
                           reader.read_field(report);
                           if (reader.is_truncated()) return;
                           if (const auto link = links_.find(id); link != links_.end())
-                            link->second = {0, report.silent_member_ids.value_or(std::vector<MemberId>())};
+                            link->second = {
+                                0, report.silent_member_ids.value_or(std::vector<MemberId>()),
+                                std::chrono::microseconds(report.election_timeout_us.value_or(0))};
+                          if (report.log_port) observer_.set_log_port(address, *report.log_port);
                           releases_.record_profile(address, std::exchange(report.profile, std::nullopt));
                           if (report.epoch == 0) return;
                           reports_[address] = std::move(report);
                           has_new_report_ = true;
                         });
   }
+}
+
+void PeerMonitor::update_election_timeout() {
+  Duration timeout{};
+  for (const auto& entry : links_) timeout = std::max(timeout, entry.second.election_timeout);
+  consensus_.set_peer_election_timeout(timeout);
 }
 
 void PeerMonitor::compare_checksums() const {
@@ -136,23 +148,6 @@ void PeerMonitor::check_backup_link() {
   if (!are_backups_partitioned_ || was_partitioned) return;
   log_warning_(fmt::format("the backups at {} and {} cannot reach each other, so neither could take over",
                            backups[0].address.to_string(), backups[1].address.to_string()));
-}
-
-void PeerMonitor::compare_client_counts() {
-  const std::uint64_t active_count = serving_.take_active_connection_count();
-  const std::optional<Address> previous = std::exchange(better_primary_, std::nullopt);
-  if (!consensus_.is_serving()) return;
-  std::uint64_t cut_off_count = active_count;
-  for (const auto& [address, report] : reports_) {
-    if (report.epoch != consensus_.get_epoch() || report.cut_off_client_count <= cut_off_count) continue;
-    cut_off_count = report.cut_off_client_count;
-    better_primary_ = address;
-  }
-  if (!previous || !better_primary_) return;
-  const std::string obstacle = consensus_.request_handover(better_primary_);
-  log_warning_(fmt::format("{} clients reach this primary, but {} others reach only {}: {}", active_count,
-                           cut_off_count, better_primary_->to_string(),
-                           obstacle.empty() ? "handing over" : obstacle));
 }
 
 }  // namespace crpc::replication::detail

@@ -6,40 +6,44 @@
 #include "replication/service/checksum_history.h"
 #include "replication/service/peer_releases.h"
 #include "replication/service/peer_sessions.h"
-#include "replication/service/serving_state.h"
+#include "replication/service/primary_observer.h"
 
 namespace crpc::replication::detail {
 
 struct PeerReport {
   /// Zero if the replica is no current member. Only `profile` is valid then.
   Epoch epoch = 0;
-  /// The clients that are asking this replica for a new primary, because the present one is silent to them.
+  /// As PrimaryObservation::cut_off_count, for a primary of an earlier release.
   std::uint64_t cut_off_client_count = 0;
   std::vector<ChecksumMark> marks;
   TailField<ReleaseProfile> profile{};
   /// The members that have not answered its latest requests for a report.
   TailField<std::vector<MemberId>> silent_member_ids{};
+  /// Its presence also states that the port answers pings.
+  TailField<LogPort> log_port{};
+  /// ReplicaOptions::election_timeout.
+  TailField<std::uint32_t> election_timeout_us{};
 };
 
 /// Finds the faults that a replica cannot see alone. Once a second, each member fetches a report from the
 /// other two, and also when the members change or it first becomes ready.
 ///
 /// A replica has diverged if its checksum differs from both of theirs; a primary only if those two agree. So
-/// has a backup that differs from the primary, whose results the clients have, while the third is silent. A
-/// primary hands over to a backup that twice in a row has more cut-off clients than the primary has active
-/// ones.
+/// has a backup that differs from the primary, whose results the clients have, while the third is silent.
 class PeerMonitor {
  public:
   /// The arguments outlive this object.
   PeerMonitor(const Address& address, Consensus& consensus, const ChecksumHistory& history,
-              ServingState& serving, PeerSessions& peers, PeerReleases& releases,
-              std::function<void(const std::string&)> log_warning)
+              PrimaryObserver& observer, PeerSessions& peers, PeerReleases& releases, const LogPort& log_port,
+              Duration election_timeout, std::function<void(const std::string&)> log_warning)
       : address_(address),
         consensus_(consensus),
         history_(history),
-        serving_(serving),
+        observer_(observer),
         peers_(peers),
         releases_(releases),
+        log_port_(log_port),
+        election_timeout_(election_timeout),
         log_warning_(std::move(log_warning)) {}
 
   /// The handler of kGetPeerReportMethod.
@@ -53,18 +57,20 @@ class PeerMonitor {
   void request_reports();
   /// Returns true if the members of the record have changed.
   bool update_members();
+  void update_election_timeout();
   void compare_checksums() const;
   /// At the end of a round.
   void compare_with_primary();
-  void compare_client_counts();
   void check_backup_link();
 
   const Address address_;
   Consensus& consensus_;
   const ChecksumHistory& history_;
-  ServingState& serving_;
+  PrimaryObserver& observer_;
   PeerSessions& peers_;
   PeerReleases& releases_;
+  const LogPort log_port_;
+  const Duration election_timeout_;
   const std::function<void(const std::string&)> log_warning_;
   TimePoint next_round_time_;
   /// The responses in this round.
@@ -74,12 +80,11 @@ class PeerMonitor {
   decltype(ShardRecord::members) members_{};
   /// Consecutive rounds in which this backup has differed from the primary, and no third replica has decided.
   int undecided_round_count_ = 0;
-  /// The backup that had more clients in the previous round.
-  std::optional<Address> better_primary_;
   struct Link {
     int unanswered_count = 0;
     /// Of its latest report.
     std::vector<MemberId> silent_member_ids;
+    Duration election_timeout{};
   };
   /// To the other members.
   std::map<MemberId, Link> links_;

@@ -32,6 +32,15 @@ bool PeerSessions::is_delivering_request(const Address& peer, Lane lane, Duratio
   return false;
 }
 
+std::int64_t PeerSessions::count_lost_packets(const Address& peer) const {
+  const crpc::detail::ClientSession* core =
+      peers_.at(peer).log_sessions.at(static_cast<std::size_t>(Lane::kControl)).core;
+  crpc::detail::ClientConnection* connection = core != nullptr ? core->peer->connection : nullptr;
+  return connection != nullptr && connection->find_link() != nullptr
+             ? connection->find_link()->recovery.get_missing_count()
+             : 0;
+}
+
 void PeerSessions::cancel_delayed_entries(Duration min_age) {
   for (auto& [address, peer] : peers_) {
     if (!is_delivering_request(address, Lane::kEntries, min_age)) continue;

@@ -61,6 +61,8 @@ class PeerSessions {
 
   /// True if a connection that carries `lane` to `peer` is answering, and has a call older than `min_age`.
   bool is_delivering_request(const Address& peer, Lane lane, Duration min_age) const;
+  /// Counts the packets that the present connection to the log port of `peer` has lost, in both directions.
+  std::int64_t count_lost_packets(const Address& peer) const;
   /// Drops the unsent entries for each peer for which is_delivering_request is true.
   void cancel_delayed_entries(Duration min_age);
 

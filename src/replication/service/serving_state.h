@@ -68,6 +68,7 @@ class ServingState {
     work_.begin_work(now);
   }
   void end_work(TimePoint now) { work_.end_work(now); }
+  Duration get_total_work_time() const { return work_.get_total_time(); }
   std::atomic<const std::byte*>& get_latest_query() { return work_.get_latest_query(); }
   /// True if the log thread is busy and has not hung. Makes the sockets refuse a query that has.
   bool check_busy(TimePoint now, Duration election_timeout) {
@@ -92,10 +93,12 @@ class ServingState {
     if (std::exchange(counted_round, round) != round)
       active_connection_count_.fetch_add(1, std::memory_order_relaxed);
   }
-  /// Returns the count since the previous call.
-  std::uint64_t take_active_connection_count() {
+  std::uint64_t get_active_connection_count() const {
+    return active_connection_count_.load(std::memory_order_relaxed);
+  }
+  void restart_active_connection_count() {
+    active_connection_count_.store(0, std::memory_order_relaxed);
     round_.fetch_add(1, std::memory_order_relaxed);
-    return active_connection_count_.exchange(0, std::memory_order_relaxed);
   }
 
   /// `shard_problem` is ReplicaStatus::reason, and `refusal_reason` is never empty.

@@ -115,7 +115,7 @@ void StatusPublisher::publish_gauges(const ReplicaStatus& status, const Consensu
   statistics_.is_healthy.set_value(status.is_healthy);
   statistics_.has_store_error.set_value(!status.store_error.empty());
   statistics_.has_reported_loss.set_value(!status.reported_loss.empty());
-  statistics_.election_timeout_ms.set_value(status.election_timeout_ms);
+  statistics_.election_timeout_nanoseconds.set_value(source.election_timeout.count());
   statistics_.commit_index.set_value(status.commit_index);
   statistics_.applied_index.set_value(status.applied_index);
   statistics_.lag_entries.set_value(lag_entries);

@@ -23,7 +23,12 @@ class WorkMonitor {
     start_time_.store(now, std::memory_order_relaxed);
     end_time_.store(TimePoint::max(), std::memory_order_release);
   }
-  void end_work(TimePoint now) { end_time_.store(now, std::memory_order_relaxed); }
+  void end_work(TimePoint now) {
+    total_time_ += now - start_time_.load(std::memory_order_relaxed);
+    end_time_.store(now, std::memory_order_relaxed);
+  }
+  /// For the log thread.
+  Duration get_total_time() const { return total_time_; }
   /// The log thread stores the address of each query's input here while it runs the query.
   std::atomic<const std::byte*>& get_latest_query() { return latest_query_; }
 
@@ -59,6 +64,7 @@ class WorkMonitor {
   alignas(64) std::atomic<TimePoint> start_time_{};
   std::atomic<TimePoint> end_time_{};
   std::atomic<const std::byte*> latest_query_{nullptr};
+  Duration total_time_{};
   std::mutex mutex_;
   /// What the latest check has seen, and since when.
   Step step_;

@@ -1,70 +1,13 @@
 // Shards on hosts that withhold the CPU. See journal/adaptive-election-timeout.md.
 
-#include "known_issues/shard_load_fixture.h"
+#include "unit/replication/service/stalling_host_fixture.h"
 
 namespace crpc::replication::test {
 namespace {
 
-class StallingHostTest : public ShardLoadFixture {
- protected:
-  /// A host alternately runs for an exponentially distributed time, and stalls for a log-uniform one.
-  struct StallOptions {
-    Duration mean_run_time{};
-    Duration min_stall{};
-    Duration max_stall{};
-  };
-  static constexpr StallOptions kIdleSlowHost{400ms, 5ms, 60ms};
-  /// It loses about 45% of its time.
-  static constexpr StallOptions kSaturatedSlowHost{100ms, 10ms, 300ms};
+using StallingHostTest = StallingHostFixture;
 
-  void start_fleet_shard() {
-    simulation.set_default_link({.latency = 1ms, .faults = {.loss = 0.01}});
-    start_shard();
-    for (std::size_t index = 0; index < kReplicaCount; ++index) schedule_stall(index);
-  }
-  void start_clients(int client_count, double calls_per_second) {
-    for (int index = 0; index < client_count; ++index) {
-      crpc::testing::Node& node = simulation.add_client();
-      const crpc::testing::CallShape shape{
-          .response_bytes = 0, .options = {.timeout = 5s}, .method = kAppendMethod};
-      streams.emplace_back(simulation, open_shard(node), shape)
-          .start_open_loop(node, calls_per_second / client_count, random);
-    }
-  }
-
-  void pause_replica(std::size_t index, Duration duration) {
-    get_node(index).pause();
-    simulation.run_for(duration);
-    get_node(index).resume();
-  }
-  Epoch get_epoch() { return cluster->get_records().front().epoch; }
-  /// Returns how long a command takes right after a crash of the primary.
-  Duration measure_crash_gap() {
-    const TimePoint crash_time = simulation.get_time();
-    get_node(wait_for_primary()).crash();
-    EXPECT_EQ(append_item("x"), "");
-    return simulation.get_time() - crash_time;
-  }
-
-  std::array<StallOptions, kReplicaCount> stalls{};
-
- private:
-  void schedule_stall(std::size_t index) {
-    const StallOptions stall = stalls.at(index);
-    if (stall.max_stall == 0s)
-      return simulation.schedule_task(100ms, [this, index] { schedule_stall(index); });
-    const auto run_time = stall.mean_run_time * std::exponential_distribution<>()(random);
-    const auto stall_time = stall.min_stall * std::pow(1.0 * stall.max_stall / stall.min_stall,
-                                                       std::uniform_real_distribution<>()(random));
-    simulation.schedule_task(std::chrono::round<Duration>(run_time), [=, this] { get_node(index).pause(); });
-    simulation.schedule_task(std::chrono::round<Duration>(run_time + stall_time), [this, index] {
-      get_node(index).resume();
-      schedule_stall(index);
-    });
-  }
-};
-
-class StallingHostSeedTest : public StallingHostTest, public ::testing::WithParamInterface<std::uint64_t> {
+class StallingHostSeedTest : public StallingHostFixture, public ::testing::WithParamInterface<std::uint64_t> {
  protected:
   StallingHostSeedTest() { random.seed(options.seed = GetParam()); }
 };
@@ -123,7 +66,8 @@ TEST_F(StallingHostTest, TimeoutIsBoundedAndDecays) {
   start_fleet_shard();
   stalls.fill(kSaturatedSlowHost);
   simulation.run_for(3s);
-  EXPECT_EQ(get_replica(1).get_statistics().election_timeout_ms, 500U);
+  EXPECT_THAT(format_prometheus(get_replica(1).get_statistics()),
+              HasSubstr("\ncrpc_replica_election_timeout_seconds 0.5\n"));
   stalls = {};
   simulation.run_for(31s);
   for (std::size_t index = 0; index < kReplicaCount; ++index)

@@ -1,13 +1,11 @@
 // See journal/bugs/mixed-election-timeouts-flap-readiness.md.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/replication/service/shard_fixture.h"
 
 namespace crpc::replication::test {
 namespace {
 
-TEST(KnownIssueMixedTimeoutsTest, BackupWithAShorterElectionTimeoutStaysReady) {
+TEST(MixedTimeoutsTest, BackupWithAShorterElectionTimeoutStaysReady) {
   crpc::testing::Simulation simulation;
   testing::ClusterOptions options;
   options.replica.server.service_name = "list";
@@ -26,7 +24,7 @@ TEST(KnownIssueMixedTimeoutsTest, BackupWithAShorterElectionTimeoutStaysReady) {
     ready_count += cluster.get_machine(0, 2).find_replica()->is_ready();
   }
   ASSERT_GT(ready_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ready_count, 100), "ready_count");
+  EXPECT_EQ(ready_count, 100);
 }
 
 }  // namespace

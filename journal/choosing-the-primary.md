@@ -1,0 +1,49 @@
+# Moving the primary off a slow host or a bad link
+
+**The problem.** Every client needs every shard, so the slowest primary ends a [fleet's load](where-the-time-goes.md). On 39 servers that was one whose host lost 65% of its time: it ran 6,000 to 9,000 calls/s,
+against 25,000 to 40,000. A [lossy primary](bugs/lossy-primary-never-hands-over.md) never handed over either. But a handover resets 600 connections, and the successor's machine then has two primaries,
+so only a large difference is worth one.
+
+## The design
+
+A primary cannot compare itself with a backup, because the load follows it. So each backup acts as a client of both other replicas (`PrimaryObserver`), and the primary decides on their observations (`HandoverPolicy`).
+
+- **Pings go to the log port.** No call waits there, so they measure the host and the link. A ping is *slow* if it lost a packet, or took 5 ms more than the shortest one.
+- **They are rare until they are needed.** The primary gets five a second. From 15% of slow ones, both replicas get 50 a second, at the same moments.
+- **The comparison is by pairs.** A stall or a loss that hits both pings is the observer's own. The primary must be the worse one six times as often as the backup.
+- **Both backups must find a third of 50 pings slow.** One bad link between two replicas moves nothing, and nor does one pause of 300 ms.
+- **The successor must not have been stalled** for over a tenth of the last 2 s, by the gaps between its own turns.
+- **One attempt per minute.** If the slowness follows the primary, the successor stays. That is the existing rule for slow commits.
+
+Cut-off clients arrive in the same observation, every 50 ms while there are any. They count only if the primary's main port answers that backup within 50 ms, or an overloaded primary would look unreachable.
+The primary counts its active connections from the first such observation, extrapolates them to a second, and can so decide after 250 ms. In its first minute it stays while connections open at a rate that
+would admit the cut-off ones within a minute.
+
+## Measurements
+
+Virtual time, 1% loss, 60 seeds. Times are from the start of the stalls to the new epoch, in seconds.
+
+| Hosts | Median | 90% | Worst | Wrong outcomes |
+|---|---|---|---|---|
+| The primary's stalls for 10 to 300 ms, 45% of the time | 0.9 | 2.0 | 3.6 | None |
+| It stalls for 4 to 25 ms, 60% of the time | 1.0 | 2.7 | Over 5 | None |
+| So does one backup | 1.0 | 2.1 | 3.4 | None |
+| All three have the long stalls, for 10 s | | | | One handover |
+
+Three short pauses precede these stalls, and some of their pings count. The pings of a quiet shard cost 10 exchanges a second, beside 400 for its heartbeats.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Delay alone | The lossy primary stayed. At a round trip of 1 ms, a retransmission takes less than the 5 ms that scheduling noise needs. The gaps in the packet numbers state the loss directly. |
+| A ratio of quantiles: the primary's 67th percentile against twice the backup's 90th | One of three seeds moved between equally slow hosts, because long stalls make any ratio large. |
+| Pairs without the successor's own stalls | 4 of 60 seeds moved between equally slow hosts, and 2 of 60 chose the slow backup. |
+| Deciding on 250 ms of active clients alone | A minority of cut-off clients won as soon as the others paused. The previous second now counts too. |
+
+## Limits
+
+- A host that is uniformly slow, and never late by 5 ms, looks healthy.
+- Nothing measures the successor's spare capacity, only whether it is late now.
+- Slow commits and a hung disk keep their own rule in `Departures`: small pings show neither a disk nor a path that drops large datagrams.
+- A backup of 0.2.0 sends no observations, so a newer primary hands over for cut-off clients only to a newer backup, and for slowness only if both are newer.

@@ -1,0 +1,104 @@
+#include "replication/service/handover_policy.h"
+
+#include <fmt/format.h>
+
+namespace crpc::replication::detail {
+namespace {
+
+constexpr Duration kPolicyInterval = std::chrono::milliseconds(20);
+constexpr Duration kObservationLifetime = std::chrono::milliseconds(200);
+/// Longer than the watch of a client that has just reached the primary again.
+constexpr Duration kMinCutOffInterval = std::chrono::milliseconds(250);
+/// A client that has calls sends one within this time.
+constexpr Duration kMaxCutOffInterval = std::chrono::seconds(1);
+/// After a takeover the clients reconnect, which slows the primary's host for this long.
+constexpr Duration kReconnectionTime = std::chrono::seconds(5);
+/// With 100,000 connections, some of them wait for this long.
+constexpr Duration kMaxReconnectionTime = std::chrono::seconds(60);
+constexpr Duration kWorkWindow = std::chrono::milliseconds(1500);
+constexpr Duration kHandoverRetryInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+void HandoverPolicy::record_observation(const PrimaryObservation& observation, TimePoint now) {
+  if (consensus_.is_serving() && observation.epoch == consensus_.get_epoch())
+    observations_[observation.observer] = {observation, now};
+}
+
+void HandoverPolicy::poll(TimePoint now, std::uint64_t open_count) {
+  if (now < next_step_time_) return;
+  next_step_time_ = now + kPolicyInterval;
+  if (std::exchange(epoch_, consensus_.get_epoch()) != consensus_.get_epoch()) {
+    epoch_start_time_ = now;
+    interval_.reset();
+  }
+  std::erase_if(observations_, [&](const auto& entry) {
+    return entry.second.observation.epoch != epoch_ || now - entry.second.time > kObservationLifetime;
+  });
+  work_samples_.push_back({now, serving_.get_total_work_time()});
+  while (now - work_samples_.front().time > kWorkWindow) work_samples_.pop_front();
+  check_cut_off_clients(now, open_count);
+  check_slowness(now);
+}
+
+void HandoverPolicy::check_cut_off_clients(TimePoint now, std::uint64_t open_count) {
+  const auto best = std::ranges::max_element(
+      observations_, {}, [](const auto& entry) { return entry.second.observation.cut_off_count; });
+  if (best == observations_.end() || best->second.observation.cut_off_count == 0) return interval_.reset();
+  if (!interval_) {
+    interval_ = {now, open_count};
+    return serving_.restart_active_connection_count();
+  }
+  const Duration duration = std::min(best->second.time - interval_->start_time, kMaxCutOffInterval);
+  if (duration < kMinCutOffInterval) return;
+  const std::uint64_t cut_off_count = best->second.observation.cut_off_count;
+  const std::uint64_t active_count = serving_.get_active_connection_count();
+  // Returns whether `count` in `duration` extrapolates to fewer than the cut-off clients in `period`.
+  const auto is_outnumbered = [&](std::uint64_t count, Duration period) {
+    return static_cast<double>(count) * (1.0 * period / duration) < static_cast<double>(cut_off_count);
+  };
+  const bool are_clients_reconnecting =
+      now - epoch_start_time_ < kMaxReconnectionTime &&
+      !is_outnumbered(open_count - interval_->start_open_count, kMaxReconnectionTime);
+  const bool is_majority =
+      is_outnumbered(active_count, kMaxCutOffInterval) && cut_off_count > interval_->previous_active_count;
+  if (duration == kMaxCutOffInterval) {
+    interval_ = {now, open_count, active_count};
+    serving_.restart_active_connection_count();
+  }
+  if (are_clients_reconnecting || !is_majority) return;
+  hand_over(best->first, false,
+            fmt::format("{} clients reach this primary, but {} others reach only {}", active_count,
+                        cut_off_count, best->first.to_string()),
+            now);
+}
+
+void HandoverPolicy::check_slowness(TimePoint now) {
+  if (observations_.size() != kReplicaCount - 1 || consensus_.has_slow_predecessor() ||
+      (epoch_ > 1 && now - epoch_start_time_ < kReconnectionTime))
+    return;
+  // Operations delay the pings too, and would follow the primary.
+  if (work_samples_.back().total_work_time - work_samples_.front().total_work_time > kWorkWindow / 4) return;
+  const PrimaryObservation& first = observations_.begin()->second.observation;
+  const PrimaryObservation& second = observations_.rbegin()->second.observation;
+  if (!first.is_primary_slow || !second.is_primary_slow) return;
+  const bool is_first_better = second.prefers_other_backup && !first.is_observer_slow;
+  const bool is_second_better = first.prefers_other_backup && !second.is_observer_slow;
+  if (!is_first_better && !is_second_better) return;
+  const Address successor = is_first_better ? first.observer : second.observer;
+  hand_over(successor, true,
+            fmt::format("the host or the link of this primary is much slower than that of {}",
+                        successor.to_string()),
+            now);
+}
+
+void HandoverPolicy::hand_over(const Address& successor, bool is_slow, const std::string& reason,
+                               TimePoint now) {
+  const std::string obstacle = consensus_.request_handover(successor, is_slow);
+  log_warning_(fmt::format("{}: {}", reason, obstacle.empty() ? "handing over" : obstacle));
+  next_step_time_ = now + kHandoverRetryInterval;
+  interval_.reset();
+  observations_.clear();
+}
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,140 @@
+// The rules by which a primary hands over to a better backup. See journal/choosing-the-primary.md.
+
+#include "unit/replication/service/stalling_host_fixture.h"
+
+namespace crpc::replication::test {
+namespace {
+
+using ::testing::Not;
+
+class PrimaryChoiceTest : public StallingHostFixture {
+ protected:
+  /// Sets both directions between replica 0 and each of `nodes`.
+  void set_primary_loss(const std::vector<crpc::testing::Node*>& nodes, double loss) {
+    const crpc::testing::LinkOptions link{.latency = kLatency, .faults = {.loss = loss}};
+    for (const crpc::testing::Node* node : nodes) {
+      simulation.set_link(*node, get_node(0), link);
+      simulation.set_link(get_node(0), *node, link);
+    }
+  }
+
+  /// Returns once the shard has served `calls_per_second` from two clients without a failure.
+  std::vector<crpc::testing::Node*> start_two_clients(double calls_per_second) {
+    simulation.set_default_link({.latency = kLatency});
+    start_shard();
+    std::vector<crpc::testing::Node*> nodes{client, &simulation.add_client()};
+    for (crpc::testing::Node* node : nodes) start_commands(*node, calls_per_second / 2);
+    simulation.run_for(100ms);
+    EXPECT_GT(measure_goodput(500ms), 0.9 * calls_per_second);
+    EXPECT_EQ(wait_for_primary(), 0U);
+    return nodes;
+  }
+
+  static constexpr Duration kLatency = 500us;
+};
+
+// See journal/bugs/lossy-primary-never-hands-over.md.
+TEST_F(PrimaryChoiceTest, PrimaryWhoseLinkLosesAThirdHandsOver) {
+  std::vector<crpc::testing::Node*> nodes = start_two_clients(10'000);
+  nodes.insert(nodes.end(), {&get_node(1), &get_node(2)});
+  set_primary_loss(nodes, 0.33);
+  simulation.run_for(5s);
+  EXPECT_GT(measure_goodput(1s), 9000);
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, PrimaryThatNoClientReachesHandsOverWithinTheDefaultTimeout) {
+  set_primary_loss(start_two_clients(1000), 1);
+  measure_goodput(4s);
+  ASSERT_NE(wait_for_primary(), 0U);
+  EXPECT_EQ(count_failures(), 0U);
+}
+
+TEST_F(PrimaryChoiceTest, LossOnEveryLinkCausesNoHandover) {
+  start_two_clients(200);
+  simulation.set_default_link({.latency = kLatency, .faults = {.loss = 0.33}});
+  simulation.run_for(10s);
+  EXPECT_THAT(log_text, Not(HasSubstr("handing over")));
+}
+
+TEST_F(PrimaryChoiceTest, ClientsThatStallCauseNoHandover) {
+  const std::vector<crpc::testing::Node*> nodes = start_two_clients(200);
+  for (int count = 0; count < 8; ++count) {
+    for (crpc::testing::Node* node : nodes) node->pause();
+    simulation.run_for(600ms);
+    for (crpc::testing::Node* node : nodes) node->resume();
+    simulation.run_for(20ms);
+  }
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, OverloadOfTheEndpointThreadCausesNoHandover) {
+  options.hardware = {.cpu_per_datagram = 200us, .cpu_per_sent_datagram = 200us};
+  start_fleet_shard();
+  start_clients(50, 5000);
+  simulation.run_for(3s);
+  EXPECT_GT(streams.front().latency.get_quantile(0.5), 10ms);
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, OverloadWithSlowQueriesCausesNoHandover) {
+  start_fleet_shard();
+  for (std::size_t index = 0; index < kReplicaCount; ++index) {
+    get_state(index).query_hook = [this](Operation&) {
+      consume_log_thread_time(20ms);
+      return true;
+    };
+  }
+  streams
+      .emplace_back(simulation, session, crpc::testing::CallShape{.response_bytes = 0, .method = kListMethod})
+      .start_closed_loop(4);
+  EXPECT_GT(measure_goodput(5s), 40);
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, SlownessThatFollowsThePrimaryCausesOneHandoverPerMinute) {
+  start_fleet_shard();
+  for (int count = 0; count < 100; ++count) {
+    stalls = {};
+    stalls.at(wait_for_primary()) = kPreemptedHost;
+    simulation.run_for(200ms);
+  }
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+}
+
+class SlowHostTest : public StallingHostFixture, public ::testing::WithParamInterface<std::uint64_t> {
+ protected:
+  SlowHostTest() { random.seed(options.seed = GetParam()); }
+
+  /// Replica 2 stays fast.
+  void expect_one_handover(const StallOptions& slow_host, std::size_t slow_count) {
+    start_fleet_shard();
+    start_clients(10, 300);
+    // These raise the election timeout, so that no stall causes a takeover.
+    for (int count = 0; count < 3; ++count) {
+      simulation.run_for(200ms);
+      pause_replica(0, 38ms);
+    }
+    ASSERT_EQ(get_epoch(), 1U) << log_text;
+    std::fill_n(stalls.begin(), slow_count, slow_host);
+    const TimePoint start_time = simulation.get_time();
+    EXPECT_TRUE(
+        simulation.run_until([&] { return cluster->find_primary() != nullptr && get_epoch() > 1; }, 5s));
+    RecordProperty("decision_ms", static_cast<int>((simulation.get_time() - start_time) / 1ms));
+    simulation.run_for(7s);
+    EXPECT_GE(wait_for_primary(), slow_count) << log_text;
+    EXPECT_EQ(get_epoch(), 2U) << log_text;
+    EXPECT_EQ(count_failures(), 0U);
+  }
+};
+
+TEST_P(SlowHostTest, PrimaryLeavesAHostWithLongStalls) { expect_one_handover(kSaturatedSlowHost, 1); }
+
+TEST_P(SlowHostTest, PrimaryLeavesAHostWithShortStalls) { expect_one_handover(kPreemptedHost, 1); }
+
+TEST_P(SlowHostTest, PrimaryAvoidsAnEquallySlowBackup) { expect_one_handover(kPreemptedHost, 2); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowHostTest, ::testing::Range<std::uint64_t>(1, 3));
+
+}  // namespace
+}  // namespace crpc::replication::test
