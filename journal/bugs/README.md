@@ -15,7 +15,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [After a short pause, watches saturate a client thread with many shard connections](watches-saturate-a-client-thread.md)
 - [A primary with a lossy link never hands over, and an unreachable one does so late](lossy-primary-never-hands-over.md)
 - [Clients that fetch their results after a takeover cause further handovers](resolving-clients-cause-handovers.md)
-- [A default session keeps 32 calls in flight to a shard with slow commits (open)](default-session-keeps-32-slots.md)
+- [A default session kept 32 calls in flight to a shard with slow commits](default-session-keeps-32-slots.md)
 - [Jitter between replicas slows a rebuild (open)](jitter-slows-rebuild.md)
 - [A slow copy never finishes with a small `max_log_bytes` (open)](slow-copy-never-finishes.md)
 - [A backup that gets no entries counts as healthy (open)](stuck-backup-counts-as-healthy.md)

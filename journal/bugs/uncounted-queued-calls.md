@@ -22,4 +22,15 @@ calls to the queue while they hold slots, and letting a stream's chunk take a fr
 excess is no further memory. Within the limit, a chunk that finds no room must wait, take reserved room, or evict a call.
 Waiting starves the stream (`SmallCallsLeaveQueueSpaceForAStream`). A reservation for a dead server refuses calls to a healthy
 one (`OldestMessageTakesNoSpaceFromAnotherServer`). Eviction fails accepted calls. Omitting the chunk from the metric would pass
-the test and change nothing. None of these was built.
+the test and change nothing.
+
+**A failed attempt.** The oldest chunk was then counted like any call, so that it was refused and sent again every 10 ms. That kept the limit: 60,001 B were queued instead of 120,001.
+
+| Variant | Fails |
+|---|---|
+| No reservation | `SmallCallsLeaveQueueSpaceForAStream`, and `OldestMessageTakesNoSpaceFromAnotherServer` |
+| A refused chunk reserves its size against the large calls to its server | `OldestMessageTakesNoSpaceFromAnotherServer` |
+| The same against those to all servers | The same |
+
+That test needs a queued chunk and a call to another server that together exceed the limit, so it could pass only if the call displaced the chunk. A stream would then wait behind another server's backlog until it breaks, which is
+[an earlier bug](dead-server-overfills-queue.md), to save no memory. Displacement was not built.

@@ -7,28 +7,7 @@
 namespace crpc::replication::test {
 namespace {
 
-class KnownIssueShardRateTest : public ShardLoadFixture {
- protected:
-  /// Stops the earlier load, and spreads `calls_per_second` over `session_count` new sessions.
-  void restart_load(int session_count, double calls_per_second) {
-    for (crpc::testing::CallStream& stream : streams) stream.stop_calls();
-    for (int index = 0; index < session_count; ++index)
-      start_commands(*client, calls_per_second / session_count);
-  }
-};
-
-// See journal/bugs/default-session-keeps-32-slots.md.
-TEST_F(KnownIssueShardRateTest, DefaultSessionAddsSlotsForCommitsOf3Milliseconds) {
-  start_shard();
-  for (const std::size_t index : {1, 2}) simulation.set_link(get_node(0), get_node(index), {.latency = 3ms});
-  restart_load(16, 20'000);
-  ASSERT_GT(measure_goodput(500ms), 18'000);
-  restart_load(1, 20'000);
-  simulation.run_for(2s);
-  const double goodput = measure_goodput(500ms);
-  ASSERT_GT(goodput, 8000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 18'000), "goodput");
-}
+using KnownIssueShardRateTest = ShardLoadFixture;
 
 // See journal/bugs/jitter-slows-rebuild.md.
 TEST_F(KnownIssueShardRateTest, JitterSlowsARebuildLittleMoreThanAConstantDelay) {

@@ -110,7 +110,9 @@ std::optional<ConnectionLink::Reply> ConnectionLink::handle_datagram(const DataH
   const bool has_concurrent_calls = exchange.get_call_count() > 1;
   // Further slots also lengthen a wait behind slow callbacks, which delays only this client.
   const RttEstimator& rtt = recovery.get_rtt();
-  exchange.handle_frames(*ack, frames, rtt.get_latest_rtt() - rtt.get_base_rtt() + queue_delay / 4, now);
+  if (reply.ack_delay) commit_duration_ = std::min(summary->commit_duration, summary->hold_duration);
+  exchange.handle_frames(*ack, frames,
+                         rtt.get_latest_rtt() - rtt.get_base_rtt() - commit_duration_ + queue_delay / 4, now);
   if (exchange.take_small_call_flag()) {
     flows.record_small_call();
     // Neither transfers nor calls that are made one at a time gain from a parallel connection.

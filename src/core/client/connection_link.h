@@ -88,6 +88,8 @@ class ConnectionLink {
   std::uint64_t connection_id_;
   /// Of the latest datagram, until settle_datagrams.
   std::optional<TimePoint> unsettled_arrival_time_;
+  /// The ReplySummary::commit_duration of the latest RTT sample.
+  Duration commit_duration_{};
   /// Of a PATH_CHALLENGE that is not answered yet.
   std::optional<std::uint64_t> challenge_token_;
 };
