@@ -10,31 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A connection that loses two datagrams in a row repairs them slowly. That happens on about half of the
-// seeds.
-TEST(KnownIssueTakeover, LastOfManyConnectionsHasAGapOfAtMost100Milliseconds) {
-  Duration longest_gap{};
-  for (std::uint64_t seed = 1; seed <= 12 && longest_gap / 1ms <= 100; ++seed) {
-    const ZoneReport report = simulate_zone_failure({.seed = seed,
-                                                     .shard_count = 1,
-                                                     .client_count = 600,
-                                                     .calls_per_second_per_shard = 10'000,
-                                                     .latency = 50us,
-                                                     .cpu_per_datagram = 3us,
-                                                     .cpu_per_key_exchange = 110us,
-                                                     .warm_up = 1s,
-                                                     .store_outage = 0s,
-                                                     .zone_outage = 400ms});
-    ASSERT_THAT(report.violations, ::testing::IsEmpty());
-    ASSERT_EQ(report.failed_call_count, 0U);
-    if (seed == 1) {
-      ASSERT_LE(report.longest_gap / 1ms, 300);
-    }
-    longest_gap = std::max(longest_gap, report.longest_gap);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_gap / 1ms, 100), "longest_gap");
-}
-
 // With an election timeout of 100 ms, etcd needs this long whenever its first round elects no leader.
 TEST(KnownIssueTakeover, GapIsAtMost300MillisecondsIfTheStoreNeedsASecondElection) {
   const ZoneReport report = simulate_zone_failure({.shard_count = 6,

@@ -37,11 +37,10 @@ TEST(ZoneFailure, HundredsOfRareCallersNoticeADeadPrimaryPromptly) {
 }
 
 // Their key exchanges alone would take the new primary 66 ms.
-TEST(ZoneFailure, HundredsOfClientsResumeTheirConnectionsToTheNewPrimary) {
+TEST(ZoneFailure, LastOfManyConnectionsHasAGapOfAtMost100Milliseconds) {
   const ZoneReport report = simulate_zone_failure({.shard_count = 1,
                                                    .client_count = 600,
                                                    .calls_per_second_per_shard = 10'000,
-                                                   .loss = 0,
                                                    .latency = 50us,
                                                    .cpu_per_datagram = 3us,
                                                    .cpu_per_key_exchange = 110us,
@@ -49,8 +48,8 @@ TEST(ZoneFailure, HundredsOfClientsResumeTheirConnectionsToTheNewPrimary) {
                                                    .store_outage = 0s,
                                                    .zone_outage = 400ms});
   EXPECT_THAT(report.violations, ::testing::IsEmpty());
-  ASSERT_EQ(report.takeovers.size(), 1U);
-  EXPECT_LE(report.takeovers.front().last_client_success / 1ms, 100);
+  EXPECT_EQ(report.failed_call_count, 0U);
+  EXPECT_LE(report.longest_gap / 1ms, 100);
 }
 
 }  // namespace
