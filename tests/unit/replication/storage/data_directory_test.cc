@@ -352,9 +352,9 @@ TEST(DataDirectory, CommitHintOfABackupCoversOnlyWhatItsProcessHasStoredInItsEpo
     EXPECT_EQ(CommitHintFile(files, 1).recover_position(2, {2, 20}), position);
     return position;
   };
-  EXPECT_EQ(recover_position(2, {2, 9}), LogPosition(2, 9));
-  EXPECT_EQ(recover_position(3, {2, 9}), LogPosition(2, 5));
-  EXPECT_EQ(recover_position(2, {1, 9}), LogPosition(2, 5));
+  EXPECT_EQ(recover_position(2, {2, 9}), (LogPosition{2, 9}));
+  EXPECT_EQ(recover_position(3, {2, 9}), (LogPosition{2, 5}));
+  EXPECT_EQ(recover_position(2, {1, 9}), (LogPosition{2, 5}));
 }
 
 TEST(DataDirectory, AnyChangedByteIsReportedAndChangesNoFile) {
