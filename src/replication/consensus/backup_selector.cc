@@ -1,5 +1,6 @@
 #include "replication/consensus/backup_selector.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace crpc::replication::detail::agreement {
@@ -11,10 +12,19 @@ constexpr std::uint64_t kMaxDeferredBytes = 900;
 constexpr int kHedgeDelayFactor = 2;
 /// A backup is about as fast as the other with up to this percentage of that one's latency.
 constexpr int kMaxLatencyPercent = 125;
+/// With a shorter mean interval between requests, both backups get each one. They then keep spinning instead
+/// of blocking, and a stall of one delays no commit.
+constexpr Duration kMinMeanInterval = std::chrono::microseconds(200);
+/// Limits the weight of one pause in that mean.
+constexpr Duration kMaxIntervalSample = 8 * kMinMeanInterval;
+constexpr int kMeanIntervalDivisor = 16;
 
 }  // namespace
 
 void BackupSelector::select_backup() {
+  const Duration interval = process_.now - std::exchange(request_time_, process_.now);
+  mean_interval_ += (std::min(interval, kMaxIntervalSample) - mean_interval_) / kMeanIntervalDivisor;
+  if (mean_interval_ < kMinMeanInterval) return end_deferral();
   const PeerReplicator* selected = &*peers_.begin();
   const PeerReplicator* other = &*std::next(peers_.begin());
   if (other->estimate_latency() < selected->estimate_latency()) std::swap(selected, other);

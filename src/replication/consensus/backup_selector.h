@@ -7,10 +7,10 @@
 
 namespace crpc::replication::detail::agreement {
 
-/// A commit or a barrier needs one backup, so the primary defers its messages to the other. They leave
-/// together with its next heartbeat, once they fill a datagram, or as a hedge when the selected backup is
-/// late (journal/datagrams-per-call.md). It decides only when messages leave, and never what counts as a
-/// quorum.
+/// A commit or a barrier needs one backup, so under a light load the primary defers its messages to the
+/// other. They leave together with its next heartbeat, once they fill a datagram, or as a hedge when the
+/// selected backup is late (journal/datagrams-per-call.md). It decides only when messages leave, and never
+/// what counts as a quorum.
 class BackupSelector {
  public:
   BackupSelector(const ProcessState& process, const PeerTable& peers) : process_(process), peers_(peers) {}
@@ -35,6 +35,9 @@ class BackupSelector {
 
   const ProcessState& process_;
   const PeerTable& peers_;
+  /// Of the latest request, and the mean interval between them.
+  RunTime request_time_{};
+  Duration mean_interval_{};
   std::optional<MemberId> deferred_id_;
   /// Those that one backup was not sent, and that no quorum has confirmed.
   std::deque<Request> requests_;

@@ -97,6 +97,13 @@ TEST_F(DatagramCountTest, CommitsDoNotWaitForTheSlowerBackup) {
   }
 }
 
+TEST_F(DatagramCountTest, FrequentEntriesGoToBothBackups) {
+  start_shard();
+  start_load(1, 10'000);
+  simulation.run_for(100ms);
+  EXPECT_GT(count_datagrams(200ms).with_replicas, 6.5);
+}
+
 TEST_F(DatagramCountTest, PausedBackupDelaysACommitByAboutTwoRoundTrips) {
   start_shard();
   start_load(1, 770);
