@@ -48,6 +48,8 @@ copying a stored run did. The first version reached 4,050 there: copying a recor
 
 ## Limits
 
+A replica's call that delays no other ack now [waits for 50 ms](datagrams-per-call.md#slow-commits).
+
 - After an overload behind a queue as long as the timeout, the goodput of withheld calls returns, but 3 to 4% of them still failed on three of eight seeds. The cause was not traced.
 - A transfer on the same connection gets its acks only as held calls are answered, so a slow commit lowers its rate.
 - A burst of held calls is not sent twice on a lossy path, because its round trip exceeds twice the base.
