@@ -17,6 +17,7 @@ constexpr Duration kReconnectionTime = std::chrono::seconds(5);
 constexpr Duration kMaxReconnectionTime = std::chrono::seconds(60);
 constexpr Duration kWorkWindow = std::chrono::milliseconds(1500);
 constexpr Duration kHandoverRetryInterval = std::chrono::seconds(1);
+constexpr Duration kWarningInterval = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -74,17 +75,30 @@ void HandoverPolicy::check_cut_off_clients(TimePoint now, std::uint64_t open_cou
 }
 
 void HandoverPolicy::check_slowness(TimePoint now) {
-  if (observations_.size() != kReplicaCount - 1 || consensus_.has_slow_predecessor() ||
+  if (observations_.size() != kReplicaCount - 1 ||
       (epoch_ > 1 && now - epoch_start_time_ < kReconnectionTime))
     return;
-  // Operations delay the pings too, and would follow the primary.
-  if (work_samples_.back().total_work_time - work_samples_.front().total_work_time > kWorkWindow / 4) return;
   const PrimaryObservation& first = observations_.begin()->second.observation;
   const PrimaryObservation& second = observations_.rbegin()->second.observation;
   if (!first.is_primary_slow || !second.is_primary_slow) return;
   const bool is_first_better = second.prefers_other_backup && !first.is_observer_slow;
   const bool is_second_better = first.prefers_other_backup && !second.is_observer_slow;
-  if (!is_first_better && !is_second_better) return;
+  const char* obstacle = nullptr;
+  if (work_samples_.back().total_work_time - work_samples_.front().total_work_time > kWorkWindow / 3) {
+    obstacle = "its operations cause that, and would follow it";
+  } else if (consensus_.has_slow_predecessor()) {
+    obstacle = "its predecessor was slow too";
+  } else if (!first.prefers_other_backup && !second.prefers_other_backup) {
+    obstacle = "no backup is much faster";
+  } else if (!is_first_better && !is_second_better) {
+    obstacle = "the faster backup stalls too";
+  }
+  if (obstacle != nullptr) {
+    if (now < next_warning_time_) return;
+    next_warning_time_ = now + kWarningInterval;
+    return log_warning_(
+        fmt::format("both backups find this primary slow, but it stays, because {}", obstacle));
+  }
   const Address successor = is_first_better ? first.observer : second.observer;
   hand_over(successor, true,
             fmt::format("the host or the link of this primary is much slower than that of {}",

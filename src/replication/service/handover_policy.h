@@ -51,6 +51,7 @@ class HandoverPolicy {
   Epoch epoch_ = 0;
   TimePoint epoch_start_time_;
   TimePoint next_step_time_;
+  TimePoint next_warning_time_;
   /// The recent one of each backup.
   std::map<Address, ReceivedObservation> observations_;
   std::optional<CutOffInterval> interval_;

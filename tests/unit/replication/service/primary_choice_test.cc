@@ -89,6 +89,7 @@ TEST_F(PrimaryChoiceTest, OverloadWithSlowQueriesCausesNoHandover) {
       .emplace_back(simulation, session, crpc::testing::CallShape{.response_bytes = 0, .method = kListMethod})
       .start_closed_loop(4);
   EXPECT_GT(measure_goodput(5s), 40);
+  EXPECT_THAT(log_text, HasSubstr("it stays, because its operations cause that"));
   EXPECT_EQ(get_epoch(), 1U) << log_text;
 }
 
