@@ -45,8 +45,9 @@ class ControlBudget {
   /// Returns false if another shard has just refreshed its connections to the backups. A thread whose
   /// datagrams have waited for `receive_delay` is behind, and spreads its `shard_count` shards more widely.
   bool try_start_refresh(std::size_t shard_count, Duration receive_delay, TimePoint now) {
+    if (receive_delay > kMaxIdleReceiveDelay) busy_end_time_ = now + kMinBusyDuration;
     if (now < refresh_time_) return false;
-    const Duration round = receive_delay > kMaxIdleReceiveDelay ? kBusyRefreshRound : Duration::zero();
+    const Duration round = now < busy_end_time_ ? kBusyRefreshRound : Duration::zero();
     refresh_time_ =
         now + std::clamp(round / static_cast<std::int64_t>(shard_count), kMinRefreshGap, kMaxRefreshGap);
     return true;
@@ -59,10 +60,13 @@ class ControlBudget {
   static constexpr Duration kMaxRefreshGap = std::chrono::seconds(1);
   static constexpr Duration kBusyRefreshRound = std::chrono::seconds(20);
   static constexpr Duration kMaxIdleReceiveDelay = std::chrono::milliseconds(2);
+  /// The socket of a thread that is behind is empty now and then.
+  static constexpr Duration kMinBusyDuration = std::chrono::seconds(1);
 
   std::int64_t watched_shard_count_ = 0;
   std::int64_t ticking_resolver_count_ = 0;
   TimePoint refresh_time_;
+  TimePoint busy_end_time_;
 };
 
 }  // namespace crpc::replication::detail
