@@ -203,12 +203,18 @@ TEST_F(OperatorRecoveryTest, DeposedPrimaryAddsNoMemberOnARestoredRecord) {
   shard->get_process(kA)->pause_for(seconds(1));
   wait_until([&] { return shard->find_primary() != kA; });
   commit_command();
-  // A has not read the store since its pause began, and only an empty process answers it.
-  shard->get_store().set_records(kService, {earlier});
+  // A notices the restore only in the reply to its swap, and only an empty process answers it.
+  shard->get_store().overwrite_records(kService, {earlier});
+  bool is_restored = false;
+  shard->set_event_observer([&](ShardEvent event, std::size_t) {
+    if (event == ShardEvent::kMemberSwap && !std::exchange(is_restored, true))
+      shard->get_store().set_records(kService, {earlier});
+  });
   shard->kill_process(kC);
   restart_process(kB);
   shard->block_node(kA, -1);
   run_load(seconds(3), milliseconds(5));
+  EXPECT_NE(get_record().members, earlier.members);
   EXPECT_EQ(get_consensus(kA).get_record()->members, earlier.members);
 }
 
