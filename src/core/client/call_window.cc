@@ -53,7 +53,11 @@ void CallWindow::prefetch_calls(Range sequences) {
     const Call& call = (*this)[next];
     if (call.state != CallState::kRequested) continue;
     prefetch_for_write(call.session, 1);
-    if (call.has_shared_extras) static_cast<const RetryHandler*>(call.extras)->prefetch_state();
+    if (call.has_shared_extras) {
+      static_cast<const RetryHandler*>(call.extras)->prefetch_state();
+    } else if (call.extras != nullptr) {
+      prefetch_for_write(call.extras, sizeof(call.extras->on_resolution));
+    }
     __builtin_prefetch(call.callback.get_first_word());
   }
   prefetched_target_end_ = next;
