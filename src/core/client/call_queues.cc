@@ -303,8 +303,14 @@ void CallQueues::fail_session_calls(ClientSession& session, const CallError& err
 }
 
 void CallQueues::continue_sweeps() {
-  for (; has_sweeps() && run_sweep(*swept_sessions_.front()); swept_sessions_.pop_front())
-    release_session(*swept_sessions_.front());
+  while (has_sweeps()) {
+    ClientSession& session = *swept_sessions_.front();
+    const bool is_complete = run_sweep(session);
+    swept_sessions_.pop_front();
+    // Sessions take turns, because each refused handshake extends a sweep.
+    if (!is_complete) return swept_sessions_.push_back(&session);
+    release_session(session);
+  }
 }
 
 void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {

@@ -81,20 +81,25 @@ class QueuedDeadlines {
   /// As visit_early_calls for all calls, latest deadline first. Returns false if `visit_call` has.
   template <class Visitor>
   bool visit_latest_calls(Visitor visit_call) {
-    sort_calls(SIZE_MAX, TimePoint::max());
     // Each points behind the next call to visit, so removing that call leaves it valid.
     auto ordered = ordered_calls_.end();
     auto other = other_calls_.end();
-    while (ordered != ordered_calls_.begin() || other != other_calls_.begin()) {
-      const bool is_ordered =
-          other == other_calls_.begin() ||
-          (ordered != ordered_calls_.begin() && std::prev(ordered)->deadline >= std::prev(other)->deadline);
-      DetachedCall* const call = is_ordered ? &*std::prev(ordered) : &*std::prev(other);
+    while (true) {
+      const bool has_other = other != other_calls_.begin();
+      const bool is_ordered = ordered != ordered_calls_.begin() &&
+                              (!has_other || std::prev(ordered)->deadline >= std::prev(other)->deadline);
+      DetachedCall* const call = is_ordered ? &*std::prev(ordered) : has_other ? &*std::prev(other) : nullptr;
+      if (next_tick_ < end_tick_ && (call == nullptr || get_tick(call->deadline) < end_tick_)) {
+        get_bucket(--end_tick_).clear_and_dispose([this](DetachedCall* unsorted_call) {
+          insert_call(other_calls_, *unsorted_call);
+        });
+        continue;
+      }
+      if (call == nullptr) return true;
       if (!visit_call(*call)) return false;
       if (is_ordered && ordered != ordered_calls_.begin() && &*std::prev(ordered) == call) --ordered;
       if (!is_ordered && other != other_calls_.begin() && &*std::prev(other) == call) --other;
     }
-    return true;
   }
 
  private:

@@ -1,6 +1,7 @@
 // A poll does a bounded part of the work on a backlog.
 
 #include <map>
+#include <set>
 
 #include "unit/core/simulation_fixture.h"
 
@@ -138,6 +139,24 @@ TEST_F(BacklogWorkTest, CallExpiresOnTimeWhileItsSessionCloses) {
   session.close();
   wait_until([&] { return end_time.has_value(); });
   EXPECT_LT(*end_time - deadline, 6ms);
+}
+
+TEST_F(BacklogWorkTest, SecondServerTakesItsShareFromTheLatestOfUnorderedDeadlines) {
+  start_nodes({}, {.limits = {.max_queued_calls = kCallCount}}, {.max_queued_calls = kCallCount});
+  server->pause();
+  std::map<Status, std::set<Duration>> timeouts;
+  for (std::uint32_t index = 0; index < kCallCount; ++index) {
+    const Duration timeout = 1s + index * 7919 % kCallCount * 20us;
+    session.call(kEcho, ByteView(), {.timeout = timeout, .wait_for_ready = true},
+                 [&, timeout](const CallResult& result) { timeouts[result.status].insert(timeout); });
+  }
+  session = client->open_session(add_server());
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  server->resume();
+  wait_until(
+      [&] { return timeouts[Status::kOk].size() + timeouts[Status::kQueueFull].size() == kCallCount; });
+  ASSERT_GT(timeouts[Status::kQueueFull].size(), kCallCount / 10);
+  EXPECT_LT(*timeouts[Status::kOk].rbegin(), *timeouts[Status::kQueueFull].begin());
 }
 
 TEST_F(BacklogWorkTest, DestructionEndsTheRestOfAClosedBacklog) {
