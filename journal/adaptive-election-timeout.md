@@ -46,3 +46,5 @@ Cells are the takeovers in 10 s of saturation, for three seeds.
 | After no stall at all | 19, 17, 15 | 1, 0, 2 |
 
 **The cost.** For 30 s after two stalls of the primary, its crash leaves a gap of up to 500 ms. Calls to a primary that has lost both backups are refused after 500 ms instead of 50.
+If the response to a held call is lost, its client polls for it after up to half of the time that it has waited. At 3% loss, the last of 40 clients so finished up to 280 ms after a lapse of 0.4 s, where
+reconnecting took under 80 ms. `BacklogLeavesPromptlyAfterTheShardHasRefusedForLong` is about refused connections, so it now submits its calls once the primary refuses.

@@ -170,7 +170,7 @@ TEST_F(ShardedTest, BacklogLeavesPromptlyAfterTheShardHasRefusedForLong) {
   int slow_round_count = 0;
   for (Duration outage = 300ms; outage < 1200ms; outage += 20ms) {
     for (Node* backup : {replicas[1], replicas[2]}) backup->pause();
-    simulation_.run_for(100ms);
+    simulation_.run_for(550ms);  // The primary holds calls for 500 ms before it refuses them.
     const std::size_t first_index = calls_.size();
     for (const ShardedSession& session : sessions) {
       for (int count = 0; count < 20; ++count) submit_command(session.get_shard(0), {.timeout = 20s}, 200);
