@@ -65,9 +65,7 @@ ShardLocator::ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<Locato
       registry_(std::move(registry)),
       directory_(std::move(directory)),
       shard_index_(shard_index),
-      watch_share_(registry_->budget.make_watch_share()) {
-  hasten_refresh(kFirstRefreshDelay);
-}
+      watch_share_(registry_->budget.make_watch_share()) {}
 
 ShardLocator::~ShardLocator() { registry_->locators.erase({directory_->cluster.get(), shard_index_}); }
 
@@ -76,6 +74,10 @@ ControlBudget& ShardLocator::get_budget() const { return registry_->budget; }
 // Every change of the members raises the epoch, and so ends the connection that `response` has opened.
 void ShardLocator::record_opening(const OpenResponse& response) {
   record_contact(loop_.get_time());
+  if (!std::exchange(has_had_opening_, true)) {
+    refresh_time_ = TimePoint::max();
+    hasten_refresh(kFirstRefreshDelay);
+  }
   is_location_unconfirmed_ = !response.cluster_id || !response.locations || response.locations->empty();
   if (is_location_unconfirmed_) return hasten_refresh(kFirstRefreshDelay);
   ShardLocation location = response.locations->front();
@@ -177,6 +179,9 @@ TimePoint ShardLocator::watch_shard(TimePoint now) {
     if (!location_) return search_time_;
     return std::max(search_time_, std::max(stall_time, answer_time_) + kWatchesBeforeSearch * watch_duration);
   };
+  // A slow primary has not moved, and further connections would only add to its load and that of the seeds.
+  const bool is_slow = location_ && std::ranges::all_of(stalled_listeners_, &Listener::is_primary_slow);
+  if (is_slow) answer_time_ = now;
   if (now >= get_search_time()) {
     const Duration min_interval =
         get_budget().scale_request_interval({}) / (location_ ? 1 : kLookupsPerWatch);
@@ -191,8 +196,8 @@ TimePoint ShardLocator::watch_shard(TimePoint now) {
   // The primary may be too busy for further connections. In a long stall only it may know the reason.
   TimePoint next_time = stall_time + kWatchDuration;
   if (now >= next_time) {
-    ask_replica(location_->primary, Duration::zero());
-    next_time = TimePoint::max();
+    if (!is_slow) ask_replica(location_->primary, Duration::zero());
+    next_time = is_slow ? now + watch_duration : TimePoint::max();
   }
   for (const auto& [address, replica] : replicas_) {
     if (replica.request_time > now) next_time = std::min(next_time, replica.request_time);

@@ -37,6 +37,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
     virtual bool is_primary_silent() const = 0;
     /// True if it has sent to the primary for at least 100 ms without any answer.
     virtual bool is_cut_off() const = 0;
+    /// True if the primary answers, however late, and has refused nothing.
+    virtual bool is_primary_slow() const = 0;
     /// A replica has stated that the shard serves at `location`, which may be of an earlier epoch.
     virtual void handle_serving_location(const ShardLocation& location) = 0;
 
@@ -88,7 +90,7 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   /// epoch. Does nothing if `listener` is stalled already.
   void start_stall(Listener& listener, TimePoint stall_time);
   void end_stall(Listener& listener);
-  /// The shard has calls. Opens or renews the connections to the backups if that is due.
+  /// The shard serves calls. Opens or renews the connections to the backups if that is due.
   void record_use(TimePoint now);
 
  private:
@@ -139,6 +141,7 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   TimePoint refresh_time_ = TimePoint::max();
   std::size_t search_count_ = 0;
   int connecting_listener_count_ = 0;
+  bool has_had_opening_ = false;
   /// The latest opening has not stated the location, so the next refresh does not wait for the budget.
   bool is_location_unconfirmed_ = false;
 };

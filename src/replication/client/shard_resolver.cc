@@ -17,7 +17,10 @@ constexpr Duration kAnsweredStallAge = std::chrono::seconds(1);
 /// A connection among hundreds probes so rarely that it counts as silent only long after an election.
 constexpr Duration kUnansweredStallAge = std::chrono::milliseconds(30);
 /// As kAnsweredStallAge, for an opening or a resolution.
-constexpr Duration kAnsweredWaitAge = std::chrono::milliseconds(200);
+constexpr Duration kAnsweredWaitAge = std::chrono::milliseconds(500);
+/// A primary whose answer was late may be silent for twice that delay, up to this limit. One that has
+/// postponed a HELLO gets the whole limit.
+constexpr Duration kMaxAnswerGap = std::chrono::milliseconds(500);
 /// A primary hands over if most clients have had no answer for this long.
 constexpr Duration kCutOffAge = std::chrono::milliseconds(100);
 constexpr Duration kMinAttemptBackoff = std::chrono::microseconds(500);
@@ -136,8 +139,19 @@ bool ShardResolver::handle_queue_change(TimePoint now) {
 void ShardResolver::handle_connection_change(ClientConnection& connection, TimePoint now) {
   start_ticks(now);
   crpc::detail::CallExchange* const exchange = connection.find_exchange();
-  if (exchange == nullptr) return;
+  if (exchange == nullptr) {
+    if (!awaits_retry_time(&connection)) return;
+    overdue_time_ = connection.get_handshake().get_hello_time() + kMaxAnswerGap;
+    record_opening_progress(now);
+    return;
+  }
+  if (const TimePoint send_time = connection.find_link()->recovery.get_acked_send_time();
+      send_time > acked_send_time_)
+    record_answer(acked_send_time_ = send_time);
   if (!exchange->has_resolver()) {
+    record_answer(connection.get_handshake().get_first_hello_time());
+    record_opening_progress(now);
+    set_tick_time(std::min(tick_time_, now + kTickInterval));
     exchange->attach_resolver(*this, connection.get_id());
     exchange->set_admission_paused(true);
     connections_[connection.get_id()].core = &connection;
@@ -161,6 +175,18 @@ void ShardResolver::handle_connection_change(ClientConnection& connection, TimeP
     connect_time_ = std::max(connect_time_, request_time);
   }
   schedule_step(TimePoint{});
+}
+
+void ShardResolver::record_answer(TimePoint send_time) {
+  const TimePoint horizon = loop_.get_receive_horizon();
+  overdue_time_ = horizon + std::min(2 * (horizon - send_time), kMaxAnswerGap);
+}
+
+void ShardResolver::record_opening_progress(TimePoint now) {
+  if (has_failure_) return;
+  if (wait_time_ != TimePoint::max()) wait_time_ = now;
+  stall_time_ = TimePoint::max();
+  locator_->end_stall(*this);
 }
 
 // The other errors concern the client's own configuration, so waiting would only delay their report.
@@ -269,12 +295,17 @@ bool ShardResolver::is_primary_silent() const {
 
 bool ShardResolver::is_cut_off() const {
   const TimePoint horizon = loop_.get_receive_horizon();
-  return !witness_.has_loss() && stall_time_ <= horizon - kCutOffAge &&
+  return !witness_.has_loss() && stall_time_ <= horizon - kCutOffAge && horizon >= overdue_time_ &&
          !has_primary_connection([horizon](ClientConnection* connection) {
            // A recent handshake may have replaced a silent connection, so it counts only with an answer.
            return connection->is_awaiting_answer() ? connection->get_handshake().is_postponed()
                                                    : !lacks_answer(*connection, horizon, kCutOffAge);
          });
+}
+
+bool ShardResolver::is_primary_slow() const {
+  return refusal_reason_.empty() && !witness_.has_loss() &&
+         loop_.get_receive_horizon() < overdue_time_ + kCutOffAge;
 }
 
 void ShardResolver::handle_serving_location(const ShardLocation& location) {
@@ -325,6 +356,7 @@ void ShardResolver::set_connecting(bool is_connecting) {
 
 TimePoint ShardResolver::record_failure(TimePoint now) {
   stall_time_ = std::min(stall_time_, now);
+  has_failure_ = true;
   set_connecting(false);
   schedule_step(TimePoint{});
   return now + locator_->get_budget().scale_tick_interval(std::clamp(
@@ -385,6 +417,7 @@ void ShardResolver::run_tick(TimePoint now) {
     stall_time_ = std::min(stall_time_, now);
   } else {
     stall_time_ = TimePoint::max();
+    has_failure_ = false;
     if (wait_time_ == TimePoint::max()) set_connecting(false);
     if (locator_->get_location()) refusal_reason_.clear();
   }
@@ -395,7 +428,8 @@ void ShardResolver::run_tick(TimePoint now) {
                            return core != nullptr && core->find_exchange()->get_call_count() > 0;
                          });
   set_tick_time(has_calls ? now + compute_tick_interval(now) : TimePoint::max());
-  if (std::exchange(has_queue_change_, false) || has_calls) locator_->record_use(now);
+  const bool is_in_use = std::exchange(has_queue_change_, false) || has_calls;
+  if (is_in_use && std::min(stall_time_, wait_time_) == TimePoint::max()) locator_->record_use(now);
   // The calls that callbacks submit cause no handle_queue_change.
   if (has_calls && now >= confirm_time_) {
     confirm_time_ = now + kConfirmInterval;
@@ -424,7 +458,8 @@ bool ShardResolver::detect_stall(TimePoint now) {
     const TimePoint submit_time = connection.core->find_exchange()->get_oldest_submit_time();
     // The calls of an overloaded primary are old too, but each tick finds another as the oldest.
     const TimePoint previous_time = std::exchange(connection.oldest_submit_time, submit_time);
-    const Duration min_age = get_min_stall_age(*connection.core, horizon);
+    const Duration min_age =
+        horizon < overdue_time_ ? kAnsweredStallAge : get_min_stall_age(*connection.core, horizon);
     has_stalled_call |= submit_time <= horizon - min_age &&
                         (submit_time == previous_time || previous_time == TimePoint::max());
     has_open_connection |= connection.state == ConnectionState::kOpen && connection.core->takes_new_calls();
@@ -437,11 +472,14 @@ bool ShardResolver::detect_stall(TimePoint now) {
 
 // Openings and resolutions take several round trips and a commit, which is no sign of a takeover.
 bool ShardResolver::is_wait_overdue(bool awaits_connection, TimePoint horizon) const {
-  if (stall_time_ != TimePoint::max() || !locator_->get_location()) return true;
+  if (has_failure_ || !locator_->get_location()) return true;
+  const bool awaits_welcome = peer_.connection != nullptr && peer_.connection->is_awaiting_answer();
+  if (awaits_welcome && horizon < overdue_time_) return false;
   const bool has_unanswered_request =
       (awaits_connection && peer_.connection == nullptr) ||
       has_primary_connection([horizon](ClientConnection* core) { return lacks_answer(*core, horizon); });
-  return wait_time_ <= horizon - (has_unanswered_request ? kUnansweredStallAge : kAnsweredWaitAge);
+  return wait_time_ <= horizon - (has_unanswered_request && horizon >= overdue_time_ ? kUnansweredStallAge
+                                                                                     : kAnsweredWaitAge);
 }
 
 void ShardResolver::follow_new_primary(TimePoint now) {
@@ -455,6 +493,8 @@ void ShardResolver::follow_new_primary(TimePoint now) {
   refusal_status_ = Status::kUnavailable;
   refusal_reason_.clear();
   stall_time_ = wait_time_ = TimePoint::max();
+  has_failure_ = false;
+  if (!has_same_address) overdue_time_ = {};
   // The new primary may not serve yet. It gets a tick before the replicas are asked again.
   if (!is_first) watch_time_ = now + kTickInterval;
   set_tick_time(now + kTickInterval);
@@ -619,6 +659,7 @@ void ShardResolver::handle_open_result(std::uint64_t connection_id, Connection& 
     if (response->locations) connection.core->find_exchange()->extend_watermark_delay();
     connection.core->find_exchange()->set_admission_paused(false);
     set_connecting(false);
+    record_opening_progress(loop_.get_time());
     refusal_reason_.clear();
     return locator_->record_opening(*response);
   }

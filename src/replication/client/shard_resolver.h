@@ -45,6 +45,7 @@ class ShardResolver final : public crpc::detail::CallResolver,
   void set_refusal_reason(Status status, std::string reason) override;
   bool is_primary_silent() const override;
   bool is_cut_off() const override;
+  bool is_primary_slow() const override;
   /// The client does not follow the primary of an earlier epoch. If that commits, the shard was rolled back.
   void handle_serving_location(const ShardLocation& location) override;
 
@@ -81,6 +82,10 @@ class ShardResolver final : public crpc::detail::CallResolver,
   /// True if `predicate` holds for a connection to the primary that has calls or resolutions of this peer.
   template <class Predicate>
   bool has_primary_connection(Predicate predicate) const;
+  /// The primary has just answered what left at `send_time`.
+  void record_answer(TimePoint send_time);
+  /// The primary has answered a step of an opening, which ends a stall without a failure.
+  void record_opening_progress(TimePoint now);
   void schedule_step(TimePoint time);
   void start_ticks(TimePoint now);
   void set_tick_time(TimePoint time);
@@ -149,6 +154,10 @@ class ShardResolver final : public crpc::detail::CallResolver,
   TimePoint connect_time_ = TimePoint::max();
   /// Since when calls have waited for a resolution or for an open connection, or TimePoint::max().
   TimePoint wait_time_ = TimePoint::max();
+  /// The latest of the connections' LossRecovery::get_acked_send_time.
+  TimePoint acked_send_time_;
+  /// At the delay of its latest answer, the primary's next one is not overdue before this time.
+  TimePoint overdue_time_;
   /// The locator learns of no stall before this time.
   TimePoint watch_time_;
   /// The earliest for the next confirm_commands, and for the next request of handle_serving_location.
@@ -159,6 +168,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
   std::uint32_t confirmation_number_ = 0;
   std::uint32_t confirmed_number_ = 0;
   bool is_connecting_ = false;
+  /// The present stall has had a record_failure.
+  bool has_failure_ = false;
   /// Since the latest tick.
   bool has_queue_change_ = false;
   bool has_new_primary_ = false;

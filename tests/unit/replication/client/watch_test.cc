@@ -116,6 +116,30 @@ TEST_F(WatchTest, ClientThatIsBehindConnectsToTheBackupsSlowly) {
   EXPECT_LT(count_handshakes(2ms), 2 * kShardCount);
 }
 
+TEST_F(WatchTest, ManyClientsThatConnectAtOnceLeaveTheBackupsAlone) {
+  constexpr std::uint32_t kShardCount = 10;
+  constexpr std::size_t kClientCount = 150;
+  simulation_.set_default_link({.latency = 1ms});
+  start_cluster({.replica = {.election_timeout = 500ms},
+                 .shard_count = kShardCount,
+                 .hardware = {.cpu_per_datagram = 120us, .cpu_per_sent_datagram = 120us}});
+  std::vector<Node*> clients;
+  std::vector<ShardedSession> sessions;
+  for (std::size_t count = 0; count < kClientCount; ++count) {
+    clients.push_back(&simulation_.add_client());
+    sessions.emplace_back(clients.back()->get_endpoint(), get_machines().get_seeds(), kBankService);
+  }
+  for (const ShardedSession& shards : sessions) {
+    for (std::uint32_t index = 0; index < kShardCount; ++index)
+      submit_command(shards.get_shard(index), {.timeout = 10s});
+  }
+  for (const TrackedCall& call : calls_) ASSERT_EQ(wait_for_result(call.result).status, Status::kOk);
+  std::uint64_t handshake_count = 0;
+  for (Node* client : clients)
+    handshake_count += client->get_endpoint().get_statistics().handshakes_completed;
+  EXPECT_LT(handshake_count, 3 * kClientCount * kShardCount / 2);
+}
+
 TEST_F(WatchTest, IdleConnectionFollowsThePrimaryThatAnotherHasFound) {
   start_cluster();
   const std::vector<Session> sessions = connect_sessions(2);
