@@ -152,8 +152,8 @@ TEST_F(WatchTest, IdleConnectionFollowsThePrimaryThatAnotherHasFound) {
 }
 
 TEST_F(WatchTest, StalledShardsShareOneRateOfRequests) {
-  constexpr std::uint32_t kShardCount = 75;
-  start_cluster({.replica = {.election_timeout = 5s}, .shard_count = kShardCount});
+  constexpr std::uint32_t kShardCount = 50;
+  start_cluster({.replica = {.election_timeout = 2s}, .shard_count = kShardCount});
   const ShardedSession shards = open_session();
   for (std::uint32_t index = 0; index < kShardCount; ++index) submit_command(shards.get_shard(index));
   for (const TrackedCall& call : calls_) expect_success(call);
@@ -161,10 +161,11 @@ TEST_F(WatchTest, StalledShardsShareOneRateOfRequests) {
     get_machines().get_machine(index, 0).get_node().pause();
     submit_command(shards.get_shard(index), {.timeout = 10s});
   }
-  simulation_.run_for(500ms);
+  simulation_.run_for(300ms);
   const std::uint64_t earlier_count = count_submitted_calls();
-  simulation_.run_for(1200ms);
-  EXPECT_LE(count_submitted_calls() - earlier_count, 450U);
+  simulation_.run_for(800ms);
+  // 125 shards per second ask their three replicas.
+  EXPECT_LE(count_submitted_calls() - earlier_count, 300U);
 }
 
 TEST_F(WatchTest, ClientThatIsBehindDoesNotWatchAnsweringPrimaries) {
