@@ -31,10 +31,16 @@ constexpr std::size_t kSeedsPerSearch = 3;
 constexpr int kLookupsPerWatch = 8;
 /// The first refresh connects to the backups, which saves a takeover its key exchanges.
 constexpr Duration kFirstRefreshDelay = std::chrono::milliseconds(800);
-/// After a change of the location or a failed refresh, a backup may lack a connection.
+/// After a change of the location, a backup may lack a connection.
 constexpr Duration kReconnectDelay = std::chrono::seconds(5);
 /// A server drops a connection after its idle_timeout, by default 60 s.
 constexpr Duration kRefreshInterval = std::chrono::seconds(40);
+
+constexpr crpc::detail::CallError kBackupSilent{Status::kSessionReset, {"the shard's backup is silent"}};
+
+crpc::detail::Peer& get_session_peer(const Session& session) {
+  return *static_cast<crpc::detail::ClientSession&>(session.get_backend()).peer;
+}
 
 }  // namespace
 
@@ -114,7 +120,7 @@ Session ShardLocator::open_replica_session(const Address& address) {
 crpc::detail::ClientConnection* ShardLocator::find_primary_connection() const {
   const auto entry = location_ ? replicas_.find(location_->primary) : replicas_.end();
   if (entry == replicas_.end() || !entry->second.session) return nullptr;
-  return static_cast<crpc::detail::ClientSession&>(entry->second.session.get_backend()).peer->connection;
+  return get_session_peer(entry->second.session).connection;
 }
 
 void ShardLocator::add_connecting_listeners(int count) {
@@ -139,7 +145,7 @@ void ShardLocator::start_stall(Listener& listener, TimePoint stall_time) {
 void ShardLocator::end_stall(Listener& listener) {
   if (!crpc::detail::is_linked<StallTag>(listener)) return;
   crpc::detail::unlink_element<StallTag>(listener);
-  if (stalled_listeners_.empty()) cancel_step();
+  if (stalled_listeners_.empty() && timer_ && timer_->first != TimePoint{}) cancel_step();
   update_watch_share();
 }
 
@@ -163,12 +169,28 @@ void ShardLocator::cancel_step() {
 void ShardLocator::run_step() {
   cancel_step();
   update_watch_share();
-  if (stalled_listeners_.empty()) return;
   const TimePoint now = loop_.get_time();
   try {
-    schedule_step(watch_shard(now));
+    close_silent_connections(now);
+    if (!stalled_listeners_.empty()) schedule_step(watch_shard(now));
   } catch (const std::bad_alloc&) {
     schedule_step(now + kFailedWatchBackoff);
+  }
+}
+
+void ShardLocator::close_silent_connections(TimePoint now) {
+  for (auto& [address, replica] : replicas_) {
+    if (!std::exchange(replica.has_failed, false) || address == location_->primary) continue;
+    crpc::detail::Peer& peer = get_session_peer(replica.session);
+    // The application may have calls of its own there.
+    if (peer.get_session_count() > 1 || peer.queued_count > 0) continue;
+    peer.health.mark_up();
+    for (crpc::detail::ClientConnection* connection : std::vector(peer.connections)) {
+      if (connection->is_server_answering()) continue;
+      connection->is_awaiting_answer() ? connection->start_retirement()
+                                       : connection->abort_connection(kBackupSilent, now);
+      loop_.get_client().get_connections().update_connection(*connection, now);
+    }
   }
 }
 
@@ -216,26 +238,28 @@ void ShardLocator::hasten_refresh(Duration max_delay) {
 void ShardLocator::record_use(TimePoint now) {
   if (now < refresh_time_ || !location_) return;
   const Duration receive_delay = now - loop_.get_receive_horizon();
-  if (!std::exchange(is_location_unconfirmed_, false) &&
+  if (!is_location_unconfirmed_ &&
       !get_budget().try_start_refresh(registry_->locators.size(), receive_delay, now))
     return;
   refresh_time_ = now + kRefreshInterval;
-  refresh_backups();
+  refresh_backups(std::exchange(is_location_unconfirmed_, false));
 }
 
-void ShardLocator::refresh_backups() {
+void ShardLocator::refresh_backups(bool needs_location) {
   std::erase_if(replicas_, [&](const auto& entry) {
     return entry.first != location_->primary && std::ranges::count(location_->replicas, entry.first) == 0;
   });
   for (const Address& address : location_->replicas) {
     const Replica* const replica = address != location_->primary ? find_replica(address) : nullptr;
     if (replica == nullptr) continue;
+    // An open connection outlasts a short pause of its backup.
+    const crpc::detail::ClientConnection* const connection = get_session_peer(replica->session).connection;
     send_request(replica->session, {.service = directory_->service, .shard_index = shard_index_},
-                 [address](ShardLocator& self, const CallResult& result) {
+                 /*wait_for_ready=*/connection != nullptr,
+                 [address, needs_location](ShardLocator& self, const CallResult& result) {
                    self.handle_response(address, result, false);
-                   if (result.is_ok()) return;
-                   self.hasten_refresh(kReconnectDelay);
-                   self.ask_replica(self.location_->primary, Duration::zero());
+                   if (!result.is_ok() && needs_location)
+                     self.ask_replica(self.location_->primary, Duration::zero());
                  });
   }
 }
@@ -270,7 +294,7 @@ void ShardLocator::ask_replica(const Address& address, Duration max_wait) {
   };
   replica->request_time = TimePoint::max();
   try {
-    send_request(replica->session, request, handle_result);
+    send_request(replica->session, request, /*wait_for_ready=*/true, handle_result);
   } catch (const std::bad_alloc&) {
     replica->request_time = now;
     throw;
@@ -291,7 +315,7 @@ void ShardLocator::ask_other_replicas() {
   for (const Address& address : addresses) {
     try {
       send_request(open_session(address, ServiceName::make_unnamed()),
-                   {.service = directory_->service, .shard_index = shard_index_},
+                   {.service = directory_->service, .shard_index = shard_index_}, /*wait_for_ready=*/true,
                    [address](ShardLocator& self, const CallResult& result) {
                      self.handle_response(address, result, false);
                    });
@@ -301,12 +325,12 @@ void ShardLocator::ask_other_replicas() {
   }
 }
 
-void ShardLocator::send_request(const Session& session, const ShardMapRequest& request,
+void ShardLocator::send_request(const Session& session, const ShardMapRequest& request, bool wait_for_ready,
                                 std::function<void(ShardLocator&, const CallResult&)> handler) {
   session.call(kGetShardMapMethod, encode_client_message(request),
                {.timeout = std::chrono::milliseconds(request.max_wait_ms) + kRequestTimeout,
                 .priority = Priority::kHigh,
-                .wait_for_ready = true},
+                .wait_for_ready = wait_for_ready},
                [weak_self = weak_from_this(), handler = std::move(handler)](const CallResult& result) {
                  const auto self = weak_self.lock();
                  if (self && result.status != Status::kClosed) handler(*self, result);
@@ -321,6 +345,10 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
                                directory_->make_service_name(shard_index_), address.to_string(), cause));
   };
   if (!result.is_ok()) {
+    if (const auto entry = replicas_.find(address); entry != replicas_.end() && entry->second.session) {
+      entry->second.has_failed = true;
+      schedule_step(TimePoint{});
+    }
     const bool is_misconfigured =
         result.status == Status::kWrongService || result.status == Status::kAuthenticationFailed;
     return report_failure(is_misconfigured ? result.status : Status::kUnavailable,

@@ -98,6 +98,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
     Session session;
     /// Of the next request, or TimePoint::max() while one is outstanding.
     TimePoint request_time;
+    /// A request has failed since the latest step.
+    bool has_failed = false;
   };
 
   ClusterView& get_cluster() const { return *directory_->cluster; }
@@ -114,10 +116,13 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   void update_watch_share();
   /// Makes the next refresh due after a random time of up to `max_delay`, or earlier.
   void hasten_refresh(Duration max_delay);
-  void refresh_backups();
+  /// If `needs_location`, a failure makes it ask the primary.
+  void refresh_backups(bool needs_location);
+  /// Ends the connections to backups that have failed, which would otherwise probe for give_up_timeout.
+  void close_silent_connections(TimePoint now);
   void ask_other_replicas();
   void ask_replica(const Address& address, Duration max_wait);
-  void send_request(const Session& session, const ShardMapRequest& request,
+  void send_request(const Session& session, const ShardMapRequest& request, bool wait_for_ready,
                     std::function<void(ShardLocator&, const CallResult&)> handler);
   void handle_response(const Address& address, const CallResult& result, bool is_watch);
   /// Tells the stalled listeners, and with `requires_silence` only those whose primary is silent.

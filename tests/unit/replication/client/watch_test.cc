@@ -197,6 +197,31 @@ TEST_F(WatchTest, RareCallsNeedFewOtherDatagrams) {
   EXPECT_EQ(statistics.call_datagrams_sent - earlier_count, kCallCount + 2);
 }
 
+TEST_F(WatchTest, DeadReplicaGetsFewDatagrams) {
+  start_cluster();
+  for (const bool is_primary : {true, false}) {
+    client_.restart();
+    const Session session = connect_shard();
+    connect_backups(session);
+    simulation_.run_for(5s);
+    Node& replica = *list_replicas()[is_primary ? 0 : 1];
+    replica.crash();
+    const auto datagram_count = std::make_shared<int>(0);
+    simulation_.set_send_filter([datagram_count, client = client_.get_address(),
+                                 address = replica.get_address()](const crpc::testing::Datagram& datagram) {
+      *datagram_count += datagram.source.ip == client.ip && datagram.destination == address ? 1 : 0;
+      return crpc::testing::Verdict::kForward;
+    });
+    for (int count = 0; count < 50; ++count) {
+      expect_success(submit_command(session));
+      simulation_.run_for(1s);
+    }
+    EXPECT_LT(*datagram_count, 150) << is_primary;
+    replica.start();
+    wait_until_healthy();
+  }
+}
+
 TEST_F(WatchTest, TakeoverOnASlowPathNeedsOneWatchAndNoDatagramForTheRelease) {
   simulation_.set_default_link({.latency = 4ms});
   start_cluster({.replica = {.election_timeout = 100ms}});
