@@ -42,14 +42,17 @@ class ControlBudget {
   Duration scale_tick_interval(Duration min_interval) const {
     return std::max(min_interval, ticking_resolver_count_ * kIntervalPerResolver);
   }
-  /// Returns false if another shard has just refreshed its connections to the backups. A thread whose
-  /// datagrams have waited for `receive_delay` is behind, and spreads its `shard_count` shards more widely.
-  bool try_start_refresh(std::size_t shard_count, Duration receive_delay, TimePoint now) {
-    if (receive_delay > kMaxIdleReceiveDelay) busy_end_time_ = now + kMinBusyDuration;
-    if (now < refresh_time_) return false;
-    const Duration round = now < busy_end_time_ ? kBusyRefreshRound : Duration::zero();
-    refresh_time_ =
-        now + std::clamp(round / static_cast<std::int64_t>(shard_count), kMinRefreshGap, kMaxRefreshGap);
+  /// Returns false if another shard has just refreshed its connections to the backups. The busier the thread,
+  /// which has worked for `busy_time` in all, the more widely it spreads its `shard_count` shards.
+  bool try_start_refresh(std::size_t shard_count, Duration busy_time, TimePoint now) {
+    const Duration elapsed_time = now - refresh_time_;
+    if (elapsed_time < kMinRefreshGap) return false;
+    const double busy_fraction = std::chrono::duration<double>(busy_time - busy_time_) / elapsed_time;
+    if (elapsed_time < kMaxRefreshGap &&
+        elapsed_time * static_cast<double>(shard_count) < busy_fraction * kBusyRefreshRound)
+      return false;
+    refresh_time_ = now;
+    busy_time_ = busy_time;
     return true;
   }
 
@@ -58,15 +61,14 @@ class ControlBudget {
   static constexpr Duration kIntervalPerResolver = std::chrono::microseconds(20);
   static constexpr Duration kMinRefreshGap = std::chrono::milliseconds(20);
   static constexpr Duration kMaxRefreshGap = std::chrono::seconds(1);
+  /// A saturated thread takes this long for all of its shards.
   static constexpr Duration kBusyRefreshRound = std::chrono::seconds(20);
-  static constexpr Duration kMaxIdleReceiveDelay = std::chrono::milliseconds(2);
-  /// The socket of a thread that is behind is empty now and then.
-  static constexpr Duration kMinBusyDuration = std::chrono::seconds(1);
 
   std::int64_t watched_shard_count_ = 0;
   std::int64_t ticking_resolver_count_ = 0;
+  /// These two are those of the latest refresh.
   TimePoint refresh_time_;
-  TimePoint busy_end_time_;
+  Duration busy_time_{};
 };
 
 }  // namespace crpc::replication::detail

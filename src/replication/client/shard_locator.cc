@@ -237,9 +237,9 @@ void ShardLocator::hasten_refresh(Duration max_delay) {
 
 void ShardLocator::record_use(TimePoint now) {
   if (now < refresh_time_ || !location_) return;
-  const Duration receive_delay = now - loop_.get_receive_horizon();
+  const Duration busy_time(static_cast<std::uint64_t>(loop_.get_context().statistics.loop_busy_nanoseconds));
   if (!is_location_unconfirmed_ &&
-      !get_budget().try_start_refresh(registry_->locators.size(), receive_delay, now))
+      !get_budget().try_start_refresh(registry_->locators.size(), busy_time, now))
     return;
   refresh_time_ = now + kRefreshInterval;
   refresh_backups(std::exchange(is_location_unconfirmed_, false));
