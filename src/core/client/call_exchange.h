@@ -47,6 +47,7 @@ class CallExchange {
   /// Call it before the first call. `resolver` outlives the exchange, and knows it by `connection_id`.
   void attach_resolver(CallResolver& resolver, std::uint64_t connection_id) {
     resolver_ = &resolver;
+    poller_.shorten_backoff();
     connection_id_ = connection_id;
   }
   /// `tracker` sees the later successes.

@@ -23,6 +23,8 @@ class OutcomePoller {
   }
   /// A caller awaits the next outcomes as part of a burst on a lossy path, so the timer's margin is shorter.
   void expedite_poll() { is_expedited_ = true; }
+  /// The pending calls await commits, which all finish together when a lapse of the quorum ends.
+  void shorten_backoff() { has_short_backoff_ = true; }
   /// `call` was pending at some time.
   void record_outcome(const DetachedCall& call, TimePoint now);
   /// The server's packet numbers have a gap.
@@ -64,6 +66,9 @@ class OutcomePoller {
   static constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
   /// The outcome of a long poll is not due at any time, and its caller has asked a second server too.
   static constexpr Duration kLongPollInterval = std::chrono::milliseconds(40);
+  /// After shorten_backoff, a lost outcome costs at most this, or the wait so far divided by the divisor.
+  static constexpr Duration kShortBackoff = std::chrono::milliseconds(50);
+  static constexpr int kShortBackoffDivisor = 8;
   static constexpr int kExpeditedMarginDivisor = 8;
   /// A gap shortens the backoff but does not skip it: behind a very short queue, the reply to a POLL can
   /// displace a pulled fragment, and so cause the next gap.
@@ -73,7 +78,12 @@ class OutcomePoller {
   static constexpr int kMaxGapPollCount = 8;
 
   /// Returns the interval between POLLs, which grows for as long as they draw no outcome.
-  Duration get_backoff() const { return std::min((poll_time_ - change_time_) / 2, kMaxBackoff); }
+  Duration get_backoff() const {
+    const Duration wait = poll_time_ - change_time_;
+    const Duration limit =
+        has_short_backoff_ ? std::max(kShortBackoff, wait / kShortBackoffDivisor) : kMaxBackoff;
+    return std::min({wait / 2, limit, kMaxBackoff});
+  }
 
   std::size_t pending_count_ = 0;
   /// Those of `pending_count_` for which is_long_poll is true.
@@ -82,6 +92,7 @@ class OutcomePoller {
   bool has_missing_reply_ = false;
   bool is_timer_due_ = false;
   bool is_expedited_ = false;
+  bool has_short_backoff_ = false;
   /// When a call last entered or left kPending.
   TimePoint change_time_;
   TimePoint poll_time_;
