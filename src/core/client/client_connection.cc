@@ -161,7 +161,6 @@ void ClientConnection::handle_welcome(const ReceivedWelcome& received) {
   if (const auto* source =
           ResumptionSource::find_source(context_.resumption_sources, get_route().address, arrival_time))
     liveness_.inherit_batch_cost(source->liveness);
-  if (may_call_before_ack()) link_->recovery.record_initial_rtt(arrival_time);
   if (resumption_root)
     resumption_source_ =
         std::make_unique<ResumptionSource>(context_.resumption_sources, get_route().address, received.welcome,
@@ -334,8 +333,7 @@ TimePoint ClientConnection::get_keepalive_time(TimePoint now) const {
       has_queued_calls() || get_call_count() > 0 || (takes_new_calls() && !liveness_.has_ack());
   const TimePoint offer_time = link_->keys.get_offer_time(has_calls);
   if (!has_calls || link_->recovery.get_probe_time() != TimePoint::max()) return offer_time;
-  if (!liveness_.has_recent_ack(now))
-    return is_validated(now) && link_->exchange.get_unsent_count() > 0 ? offer_time : TimePoint{};
+  if (!liveness_.has_recent_ack(now)) return TimePoint{};
   // A pacing gap, a slow handler or a wait for response memory must not look like a crash to the server.
   const bool is_retiring = state_ == State::kRetiring;
   return std::min(offer_time, liveness_.get_keepalive_time(
@@ -379,12 +377,11 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (state_ > State::kRetiring || context_.callback_count != callback_count) return;
 
   admit_queued_calls(now);
-  if (link_->channel.next_packet_number == 1)
-    close_abandoned_connection(peer_, get_route(), link_->incarnation, now);
   if (state_ == State::kRetiring && get_call_count() == 0) {
     set_state(State::kClosing);
     link_->send_close(!has_given_up_calls_, now);
   } else if (now >= get_keepalive_time(now)) {
+    if (!liveness_.has_ack()) close_abandoned_connection(peer_, get_route(), link_->incarnation, now);
     liveness_.record_keepalive();
     ++context_.statistics.keepalives_sent;
     link_->send_probe(false, now);

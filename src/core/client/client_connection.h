@@ -54,7 +54,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   bool is_server_answering() const { return link_ && !link_->recovery.is_silent(); }
   /// True if calls may be transmitted. Requires a link.
   bool is_validated(TimePoint now) const {
-    return link_->keys.allows_calls() && (liveness_.has_recent_ack(now) || may_call_before_ack());
+    return link_->keys.allows_calls() && liveness_.has_recent_ack(now);
   }
   std::size_t get_call_count() const { return link_ ? link_->exchange.get_call_count() : 0; }
   bool can_take_call() const {
@@ -185,11 +185,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void run_parallel_handshake(TimePoint receive_horizon, TimePoint now);
 
   // These require a link.
-  /// The server may evict a connection until its first packet. A resolver's first call opens the connection,
-  /// and is repeated on the next one in that case, so it can be that packet.
-  bool may_call_before_ack() const {
-    return peer_.resolver && !liveness_.has_ack() && !liveness_.has_reset();
-  }
   bool can_admit_queued_call(TimePoint now) const;
   void admit_queued_calls(TimePoint now);
   /// Returns when a packet without calls is due: a key offer, or one that keeps the connection valid.

@@ -57,8 +57,6 @@ class LossRecovery {
   /// The probe timeout has expired, but the probe waits until `time`, which counts as silence too.
   void defer_probe(TimePoint time) { silence_duration_ += time - std::exchange(probe_time_, time); }
 
-  /// Makes the initial round-trip time the first sample, so that one long wait for a commit is an outlier.
-  void record_initial_rtt(TimePoint now) { rtt_.record_sample(rtt_.get_latest_rtt(), Duration::max() / 2, now); }
   void record_handshake_rtt(Duration rtt, TimePoint now) { rtt_.record_handshake_rtt(rtt, now); }
 
   /// Starts to load what handle_ack needs from outside this object.

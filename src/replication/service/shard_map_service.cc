@@ -90,9 +90,9 @@ void ShardMapService::poll() {
     serving_.set_location(make_location(*record));
     published_version_ = {record->epoch, record->revision};
   }
-  // The clients of a candidate would arrive before its first commit, and be refused.
-  if (waiting_requests_.empty() || !consensus_.get_primary()) return;
-  const Epoch epoch = consensus_.get_epoch();
+  if (waiting_requests_.empty()) return;
+  const Epoch epoch =
+      std::max(record != nullptr ? record->epoch : 0, consensus_.get_primary() ? consensus_.get_epoch() : 0);
   if (std::exchange(announced_epoch_, epoch) == epoch) return;
   for (auto position = waiting_requests_.begin(); position != waiting_requests_.end();) {
     WaitingRequest& request = position->second;
