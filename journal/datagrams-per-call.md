@@ -15,7 +15,7 @@ Virtual time, with a round trip of 40 us and as many queries as commands. A data
 | The watermark waits for the next call | 1.78 | 1.76 | 2.41 | 8.4 |
 | No periodic refresh of the shard map, and the other changes of the sharded client | 1.18 | 1.17 | 2.44 | **7.2** |
 
-The second and third rows were measured with a longer watermark delay, and show the first row's client columns. Of the 5.15, entries and barriers were 3.9, heartbeats 1.04, and the rest repaired losses.
+The second and third rows were measured together with a delayed watermark, and repeat the first row's client columns. Of the 5.15, entries and barriers were 3.9, heartbeats 1.04, and the rest repaired losses.
 Of the 1.47 extra datagrams of a client, 0.7 were watermarks and 0.7 belonged to the shard map.
 
 ## One backup first
@@ -56,7 +56,7 @@ The cost is that the PTO then covers the whole commit, so a lost request is repe
 
 ## Results
 
-Virtual time, 100 s at 1% loss, three seeds, f9c9dc78 against e5aae392. The new build includes the other changes between those commits. *Jitter* stalls each link for a mean of 0.6 ms in 2.1, and *stalls* for 10 ms in 200.
+Virtual time, 100 s at 1% loss, three seeds, f9c9dc78 against 53356c35. The new build includes the other changes between those commits. *Jitter* stalls each link for a mean of 0.6 ms in 2.1, and *stalls* for 10 ms in 200.
 
 | Network | Datagrams per call | p50, ms | p99, ms |
 |---|---|---|---|
@@ -68,6 +68,20 @@ Virtual time, 100 s at 1% loss, three seeds, f9c9dc78 against e5aae392. The new 
 | Stalls, and 10 ms between replicas | 14.7; 7.0 | 12.6; 12.6 | 40.9 to 41.9; 43.5 to 44.0 |
 
 The count meets its target everywhere. The p99 is up to 2% higher with jitter and 5% in the last row, since a commit no longer takes the faster of two answers.
+
+On real sockets, an idle 32-vCPU machine ran e0c014c8 alternately with a copy that had only the changes of this page. Cells are medians and ranges of five runs, or four in the first three rows.
+
+| Case | Before | After |
+|---|---|---|
+| `replicated/sparse`: datagrams per call, still with the map refreshes | 15.0 (14.9 to 15.0) | 8.6 (8.5 to 8.7) |
+| Its p50, us | 463 (442 to 483) | 523 (487 to 549) |
+| Its p99, ms | 1.27 (1.18 to 1.28) | 1.27 (1.21 to 1.33) |
+| 3,600 calls/s: p99, us; cores of a backup | 434 (377 to 1,160); 0.20 | 438 (348 to 1,010); 0.13 |
+| 240,000 calls/s: p99, us | 385 (344 to 745) | 369 (315 to 664) |
+| 5M calls/s: p99, ms | 2.79 (1.82 to 4.26) | 2.20 (1.97 to 6.68) |
+| `replicated/idle`: p50, us | 79 (40 to 85) | 82 (79 to 84) |
+
+Two of the idle runs before the change were much faster than the rest; the cause was not traced. Without the map refreshes, one run of `replicated/sparse` on a busy host counted 7.5.
 
 Not built: queries that wait to share a barrier, which would add up to a round trip to each, and held calls for a backup's syncs, whose answers still follow a PENDING.
 
