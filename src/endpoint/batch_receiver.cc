@@ -72,7 +72,7 @@ void BatchReceiver::dispatch_datagram(ByteView datagram, const ReceivedBatch& ba
   } else if (type == DatagramType::kWelcome && is_for_client) {
     client_->handle_welcome(datagram, batch.source, batch.arrival_time, now);
   } else if (type == DatagramType::kNotice && is_for_client) {
-    client_->handle_notice(datagram, batch.source, now);
+    client_->handle_notice(datagram, batch.source, batch.arrival_time, now);
   } else if (type == DatagramType::kReset && is_for_client) {
     client_->handle_reset(datagram, batch.source, batch.arrival_time, now);
   } else {

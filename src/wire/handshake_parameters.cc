@@ -10,6 +10,7 @@ struct ParameterHeader {
   std::uint8_t value_bytes;
 };
 
+constexpr std::size_t kTimestampBytes = sizeof(ParameterHeader) + sizeof(std::uint32_t);
 /// A WELCOME without the characters of its service name.
 constexpr std::size_t kBaseWelcomeBytes =
     sizeof(Welcome) + 2 * sizeof(ParameterHeader) + sizeof(KeyExchangeMessage) + kControlTagBytes;
@@ -18,7 +19,8 @@ static_assert(sizeof(Notice) + sizeof(ParameterHeader) + kMaxServiceNameBytes + 
               "no amplification");
 static_assert(sizeof(Notice) <= sizeof(Hello), "no amplification for a HELLO of another version");
 static_assert(sizeof(Hello) + 5 * sizeof(ParameterHeader) + sizeof(KeyExchangeMessage) +
-                  kMaxServiceNameBytes + kMaxOfferedKeys * sizeof(std::uint32_t) + sizeof(std::uint64_t) <=
+                  kMaxServiceNameBytes + kMaxOfferedKeys * sizeof(std::uint32_t) + sizeof(std::uint64_t) +
+                  kTimestampBytes <=
               ControlMessage::static_capacity);
 
 /// Omits a parameter with an empty `value`.
@@ -57,6 +59,10 @@ bool decode_parameter(ParameterType type, ByteView value, HandshakeParameters& p
       if (value.size() != sizeof(std::uint32_t)) return false;
       parameters.retry_delay_us = *read_layout<WireInteger<4>>(value);
       return true;
+    case ParameterType::kTimestamp:
+      if (value.size() != sizeof(std::uint32_t)) return false;
+      parameters.timestamp_us = *read_layout<WireInteger<4>>(value);
+      return true;
     default:
       return true;
   }
@@ -64,8 +70,9 @@ bool decode_parameter(ParameterType type, ByteView value, HandshakeParameters& p
 
 }  // namespace
 
-std::size_t compute_welcome_bytes(std::size_t name_bytes, bool keeps_secrets) {
-  return kBaseWelcomeBytes + name_bytes + (keeps_secrets ? sizeof(ParameterHeader) : 0);
+std::size_t compute_welcome_bytes(std::size_t name_bytes, bool keeps_secrets, bool has_timestamp) {
+  return kBaseWelcomeBytes + name_bytes + (keeps_secrets ? sizeof(ParameterHeader) : 0) +
+         (has_timestamp ? kTimestampBytes : 0);
 }
 
 ControlMessage encode_handshake_message(ByteView body, const HandshakeParameters& parameters) {
@@ -86,11 +93,15 @@ ControlMessage encode_handshake_message(ByteView body, const HandshakeParameters
   if (parameters.retry_delay_us)
     append_parameter(message, ParameterType::kRetryDelay,
                      std::as_bytes(std::span(&*parameters.retry_delay_us, 1)));
+  if (parameters.timestamp_us != 0)
+    append_parameter(message, ParameterType::kTimestamp,
+                     std::as_bytes(std::span(&parameters.timestamp_us, 1)));
   if (static_cast<DatagramType>(body.front()) == DatagramType::kHello) {
     const std::size_t name_bytes =
         parameters.retry_token ? kMaxServiceNameBytes : parameters.service_name.size();
-    message.resize(std::max(message.size(),
-                            compute_welcome_bytes(name_bytes, parameters.keeps_secrets) - kControlTagBytes));
+    message.resize(std::max(message.size(), compute_welcome_bytes(name_bytes, parameters.keeps_secrets,
+                                                                  parameters.timestamp_us != 0) -
+                                                kControlTagBytes));
   }
   return message;
 }
@@ -105,7 +116,7 @@ std::optional<HandshakeParameters> decode_handshake_parameters(ByteView bytes) {
     if (seen_types[type_index] ||
         !decode_parameter(header->type, bytes.subspan(sizeof(*header), header->value_bytes), parameters))
       return std::nullopt;
-    seen_types[type_index] = header->type <= ParameterType::kResumption;
+    seen_types[type_index] = header->type <= ParameterType::kTimestamp;
     bytes = bytes.subspan(sizeof(*header) + header->value_bytes);
   }
   return parameters;

@@ -19,6 +19,7 @@ enum class ParameterType : std::uint8_t {
   kRetryDelay = 5,
   kKeepsSecrets = 6,
   kResumption = 7,
+  kTimestamp = 8,
 };
 
 /// A Noise message without payload: an ephemeral public key and a tag.
@@ -47,15 +48,19 @@ struct HandshakeParameters {
   /// Of a HELLO: the client asks to keep resumption secrets for this connection. Of a WELCOME: the server
   /// does.
   bool keeps_secrets = false;
+  /// Of a HELLO: the time since the first HELLO with its nonce. A WELCOME or NOTICE echoes that of the HELLO
+  /// which it answers. Zero is omitted.
+  std::uint32_t timestamp_us = 0;
 
   bool operator==(const HandshakeParameters&) const = default;
 };
 
 /// A control datagram without its tag.
-using ControlMessage = boost::container::static_vector<std::byte, 224>;
+using ControlMessage = boost::container::static_vector<std::byte, 232>;
 
 /// Returns the size of a WELCOME with a service name of `name_bytes`. No NOTICE is larger than any WELCOME.
-std::size_t compute_welcome_bytes(std::size_t name_bytes, bool keeps_secrets = false);
+std::size_t compute_welcome_bytes(std::size_t name_bytes, bool keeps_secrets = false,
+                                  bool has_timestamp = false);
 
 /// Returns `body`, which is a Hello, Welcome or Notice, followed by `parameters`. No answer is larger than
 /// its HELLO, so that is padded for a WELCOME with the expected name or, with a retry token, for any name.

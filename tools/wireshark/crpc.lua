@@ -29,7 +29,7 @@ local VALUE_NAMES = {
   notice_reason = enumerate_names([[1 incarnation draining connection_limit version key_not_accepted route_alive
     wrong_service use_other_key retry busy]]),
   parameter_type = enumerate_names([[1 key_exchange key_ids service_name retry_token retry_delay keeps_secrets
-    resumption]]),
+    resumption timestamp]]),
   refusal_reason = enumerate_names([[1 unknown_method deadline_expired cancelled request_too_large
     memory_limit deferred_call_limit draining key_retired overloaded handler_backlog transfer_backlog
     allocation_failed response_memory_limit]]),
@@ -95,6 +95,7 @@ local KEY_ID_LAYOUT = define_layout("offered_key_id 4")
 local KEY_PROOF_LAYOUT = define_layout("offered_key_id 4, proof 16")
 local RETRY_TOKEN_LAYOUT = define_layout("retry_token 8")
 local RETRY_DELAY_LAYOUT = define_layout("retry_delay_us 4")
+local TIMESTAMP_LAYOUT = define_layout("timestamp_us 4")
 local HEADER_LAYOUT = define_layout("type 1, thread_index 1, key_hint 1, connection_id 8, packet_number 5")
 local PAYLOAD_HEADER_LAYOUTS = {
   [CLIENT_DATA] = define_layout("watermark 6, datagram_limit 2, window_order 1, backlogged_rate 1"),
@@ -268,7 +269,8 @@ local function dissect_parameter(bytes, tree)
   local parameter = tree:add(bytes, "Parameter " .. (name or "of an unknown type"))
   if dissect_layout(PARAMETER_LAYOUT, bytes, parameter).length:uint() == 0 then return end
   local value = bytes:range(PARAMETER_LAYOUT.byte_count)
-  local layout = ({key_ids = KEY_ID_LAYOUT, retry_token = RETRY_TOKEN_LAYOUT, retry_delay = RETRY_DELAY_LAYOUT})[name]
+  local layout = ({key_ids = KEY_ID_LAYOUT, retry_token = RETRY_TOKEN_LAYOUT, retry_delay = RETRY_DELAY_LAYOUT,
+    timestamp = TIMESTAMP_LAYOUT})[name]
   if layout then dissect_list(layout, value, parameter) else parameter:add(fields[name or "payload"], value) end
 end
 

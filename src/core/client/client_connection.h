@@ -214,7 +214,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// After the latest admit_queued_calls.
   std::size_t previous_call_count_ = 0;
   std::size_t previous_queued_count_ = 0;
-  Liveness liveness_{context_};
+  Liveness liveness_{context_, peer_.is_standby};
   ConnectionRoute route_{context_, peer_};
   Handshake handshake_;
   /// Null unless other connections can resume from this one.

@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "api/control_methods.h"
+#include "api/stage_divider.h"
 #include "core/client/parallel_connections.h"
 
 namespace crpc::detail {
@@ -195,6 +196,7 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
                                           compute_deadline(call.options, call.submit_time)});
     return;
   }
+  if (is_long_poll(submission.method) && !call.session.peer->resolver) call.session.peer->is_standby = true;
   if (is_due && connection->has_sendable_calls()) ++overflow_count_;
   queues_.set_shared(is_queue_shared());
   if (!is_queue_shared()) unshared_peer_id_ = call.session.peer->id;

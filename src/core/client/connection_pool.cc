@@ -269,8 +269,12 @@ void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, Ti
   ClientConnection* connection =
       welcome != nullptr ? find_connection(welcome->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
-  if (const bool is_answer = connection->get_handshake().verify_answer(*welcome, source);
-      !is_answer || !connection->is_awaiting_answer()) {
+  const bool is_answer = connection->get_handshake().verify_answer(*welcome, source);
+  // After the first ack, a WELCOME may be a replay.
+  if (const ConnectionLink* link = connection->find_link();
+      is_answer && (link == nullptr || link->recovery.get_acked_send_time() == TimePoint{}))
+    connection->get_handshake().record_answer_delay(parameters.timestamp_us, arrival_time);
+  if (!is_answer || !connection->is_awaiting_answer()) {
     if (is_answer) connection->handle_repeated_welcome();
     ++context_.statistics.datagrams_stale;
     return;
@@ -310,7 +314,8 @@ void ConnectionPool::handle_route_answer(const Notice& notice, std::string_view 
   }
 }
 
-void ConnectionPool::handle_notice(ByteView datagram, const Address& source, TimePoint now) {
+void ConnectionPool::handle_notice(ByteView datagram, const Address& source, TimePoint arrival_time,
+                                   TimePoint now) {
   HandshakeParameters parameters;
   const auto* notice = open_hello_answer<Notice>(datagram, parameters);
   if (notice != nullptr && notice->reason == NoticeReason::kRouteAlive)
@@ -318,6 +323,9 @@ void ConnectionPool::handle_notice(ByteView datagram, const Address& source, Tim
   ClientConnection* connection =
       notice != nullptr ? find_connection(notice->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
+  if (connection->is_awaiting_answer() && notice->reason != NoticeReason::kKeyNotAccepted &&
+      connection->get_handshake().verify_answer(*notice, source))
+    connection->get_handshake().record_answer_delay(parameters.timestamp_us, arrival_time);
   if (awaits_other_server(*connection, *notice) &&
       connection->get_handshake().verify_answer(*notice, source)) {
     connection->get_handshake().record_refusal(kServerIsDraining);

@@ -45,8 +45,8 @@ class ConnectionPool {
   void handle_data(ByteView datagram, const Address& source, TimePoint arrival_time, Duration queue_delay,
                    TimePoint now);
   void handle_welcome(ByteView datagram, const Address& source, TimePoint arrival_time, TimePoint now);
-  void handle_notice(ByteView datagram, const Address& source, TimePoint now);
   void handle_reset(ByteView datagram, const Address& source, TimePoint arrival_time, TimePoint now);
+  void handle_notice(ByteView datagram, const Address& source, TimePoint arrival_time, TimePoint now);
 
   /// Serves a bounded number of connections, small frames before bulk. Returns whether there was work.
   /// `finish_callbacks` runs between callbacks and the next transmission, so that a call which they cancel

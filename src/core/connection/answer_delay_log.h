@@ -42,6 +42,14 @@ class AnswerDelayLog {
     }
   }
 
+  /// As record_answer, for a HELLO. Until the first ack, nothing tells its round-trip time from a queue.
+  void record_handshake_answer(const Address& server, Duration delay, TimePoint now) {
+    handshake_delay_ = delay;
+    record_answer(server, delay, delay, now);
+  }
+
+  /// Returns the `delay` of the latest record_handshake_answer, for any server.
+  Duration get_handshake_delay() const { return handshake_delay_; }
   /// Returns zero unless the latest answer of `server` was late and is recent.
   Delay find_delay(const Address& server, TimePoint now) const {
     const auto entry = entries_.find(server);
@@ -78,6 +86,7 @@ class AnswerDelayLog {
 
   std::map<Address, Entry> entries_;
   TimePoint purge_time_;
+  Duration handshake_delay_{};
 };
 
 }  // namespace crpc::detail

@@ -79,7 +79,8 @@ void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, 
                        .service_name = service_name,
                        .retry_token = retry_token_,
                        .is_resumption = resumption_ != nullptr,
-                       .keeps_secrets = resumption_role_ == ResumptionRole::kKeepsSecrets});
+                       .keeps_secrets = resumption_role_ == ResumptionRole::kKeepsSecrets,
+                       .timestamp_us = compute_timestamp_us(now)});
   for (std::uint8_t* lifetime :
        {&refusal_lifetime_, &key_rejection_lifetime_, &other_server_lifetime_, &busy_lifetime_}) {
     if (*lifetime > 0) --*lifetime;
@@ -106,14 +107,29 @@ void Handshake::start_key_exchange(TimePoint now) {
 }
 
 void Handshake::schedule_next_hello(Duration min_backoff, TimePoint now) {
-  backoff_ = unanswered_count_ == 0 ? kFirstHelloInterval
+  // On a path with a longer round trip than kFirstHelloInterval, every HELLO would be repeated.
+  backoff_ = unanswered_count_ == 0 ? std::clamp(2 * context_.answer_delays.get_handshake_delay(),
+                                                 kFirstHelloInterval, ProbeBackoff::kMaxInterval)
                                     : std::min(backoff_ * backoff_factor_, ProbeBackoff::kMaxInterval);
-  const Duration interval = std::max({min_backoff, backoff_, is_postponed() ? retry_delay_ : Duration::zero(),
-                                      kFirstHelloInterval * (1 << min_backoff_exponent_)});
+  const Duration deferral =
+      context_.answer_delays.find_delay(route_.address, now).compute_deferral(unanswered_count_ + 1);
+  const Duration interval =
+      std::max({min_backoff, backoff_, deferral, is_postponed() ? retry_delay_ : Duration::zero(),
+                kFirstHelloInterval * (1 << min_backoff_exponent_)});
   const auto jitter = std::to_integer<int>(id_.client_nonce[unanswered_count_++ % id_.client_nonce.size()]);
   last_hello_time_ = now;
   hello_time_ = now + interval + interval * jitter / 512;
   silence_duration_ += hello_time_ - now;
+}
+
+void Handshake::record_answer_delay(std::uint32_t timestamp_us, TimePoint arrival_time) {
+  const Duration delay =
+      std::chrono::microseconds(static_cast<std::int32_t>(compute_timestamp_us(arrival_time) - timestamp_us));
+  context_.answer_delays.record_handshake_answer(route_.address, delay, arrival_time);
+}
+
+std::uint32_t Handshake::compute_timestamp_us(TimePoint time) const {
+  return static_cast<std::uint32_t>((time - exchange_start_time_) / std::chrono::microseconds(1));
 }
 
 void Handshake::ask_incarnation() {

@@ -57,6 +57,8 @@ class Handshake {
 
   /// `purpose` is kConnect or kInspect. The next HELLO is due after at least `min_backoff`.
   void send_hello(HelloPurpose purpose, std::string_view service_name, Duration min_backoff, TimePoint now);
+  /// Records the delay of an authentic answer to this attempt, which echoes `timestamp_us`.
+  void record_answer_delay(std::uint32_t timestamp_us, TimePoint arrival_time);
   /// Returns the key of the next HELLO.
   KeyId get_key_id() const;
   /// Abandons the key exchange, and with it the answers to earlier HELLOs. The next one tries `key_id` if the
@@ -103,6 +105,8 @@ class Handshake {
  private:
   /// Sets `resumption_` if it may, and otherwise `key_exchange_`.
   void start_key_exchange(TimePoint now);
+  /// Returns the HandshakeParameters::timestamp_us of `time`. It wraps after 71 minutes.
+  std::uint32_t compute_timestamp_us(TimePoint time) const;
   /// The server has asked for another HELLO.
   void schedule_retry();
   /// Sends a HELLO under each other offered key. A server of protocol 2 does not read the list of keys, and

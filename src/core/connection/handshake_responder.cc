@@ -61,7 +61,11 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
                         : send_key_rejection(received);
   }
   const std::optional<HandshakeParameters> parameters = read_handshake_parameters<Hello>(datagram);
-  if (!parameters || datagram.size() < compute_welcome_bytes(parameters->service_name.size()) ||
+  const auto fits_welcome = [&](std::string_view service_name, bool keeps_secrets) {
+    return datagram.size() >=
+           compute_welcome_bytes(service_name.size(), keeps_secrets, parameters->timestamp_us != 0);
+  };
+  if (!parameters || !fits_welcome(parameters->service_name, false) ||
       hello.purpose > HelloPurpose::kInspect || hello.max_datagram_bytes < kMinDatagramLimit ||
       (parameters->is_resumption ? hello.purpose != HelloPurpose::kAskIncarnation
                                  : is_connection_request(hello) != parameters->key_exchange.has_value())) {
@@ -80,6 +84,7 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
   // Anyone can send a HELLO under an unknown key, so its answer confirms the service name but does not reveal
   // it.
   hello.header.key_id = *common_key;
+  received.timestamp_us = parameters->timestamp_us;
   const bool states_service_name =
       is_authentic || parameters->service_name == context_.options.service_name.get_text();
   if (hello.purpose == HelloPurpose::kAskIncarnation && !parameters->is_resumption) {
@@ -92,12 +97,11 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
   } else if (*common_key != key_id) {
     send_notice(received, NoticeReason::kUseOtherKey, 0, false);
   } else if (parameters->service_name.empty() &&
-             datagram.size() < compute_welcome_bytes(context_.options.service_name.get_text().size())) {
+             !fits_welcome(context_.options.service_name.get_text(), false)) {
     send_notice(received, NoticeReason::kRetry, make_retry_token(received.source, now));
   } else {
     received.keeps_secrets =
-        parameters->keeps_secrets &&
-        datagram.size() >= compute_welcome_bytes(context_.options.service_name.get_text().size(), true);
+        parameters->keeps_secrets && fits_welcome(context_.options.service_name.get_text(), true);
     handle_connection_request(received, *parameters, now);
   }
 }
@@ -354,7 +358,8 @@ void HandshakeResponder::send_welcome(const ReceivedHello& received, const Serve
                                   {.key_exchange = key_exchange,
                                    .service_name = context_.options.service_name.get_text(),
                                    .is_resumption = received.is_resumption,
-                                   .keeps_secrets = received.keeps_secrets && connection.keeps_secrets});
+                                   .keeps_secrets = received.keeps_secrets && connection.keeps_secrets,
+                                   .timestamp_us = received.timestamp_us});
 }
 
 void HandshakeResponder::send_key_rejection(const ReceivedHello& received) {
@@ -376,7 +381,7 @@ void HandshakeResponder::send_notice(const ReceivedHello& received, NoticeReason
                       value,
                       connections_.get_incarnation(),
                       owns_dialled_address(received)};
-  HandshakeParameters parameters{.retry_delay_us = retry_delay_us};
+  HandshakeParameters parameters{.retry_delay_us = retry_delay_us, .timestamp_us = received.timestamp_us};
   if (states_service_name) parameters.service_name = context_.options.service_name.get_text();
   ++context_.statistics.hello_answers_sent;
   context_.send_handshake_message(received.destination, received.source, notice, parameters);

@@ -13,6 +13,8 @@ constexpr int kProbesPerValidityPeriod = 4;
 constexpr int kRoundsPerSparseProbe = 64;
 /// Ending a connection leaves its calls unknown, so it waits longer than the change to another.
 constexpr int kFailureTimeoutsPerStuckThread = 6;
+/// With the usual backoff, the HELLOs to the backups of a failed zone would outnumber the calls.
+constexpr Duration kMaxStandbyHelloInterval = std::chrono::seconds(1);
 constexpr std::uint32_t kMaxCloseProbeCount = 12;
 constexpr std::uint32_t kProbesPerIncarnationQuery = 8;
 
@@ -35,8 +37,10 @@ Duration Liveness::record_hello(Duration silence_duration) {
   backoff_.set_silent(true);
   // The server's queue has grown since its latest answer, or this HELLO would not be needed.
   if (has_handshake_delay_) record_handshake_delay(2 * backoff_.get_round_duration());
-  return std::min({backoff_.compute_interval(silence_duration, 0), context_.options.tuning.failure_timeout,
-                   max_hello_interval_});
+  const Duration interval = std::min({backoff_.compute_interval(silence_duration, 0),
+                                      context_.options.tuning.failure_timeout, max_hello_interval_});
+  return is_standby_ ? std::max(interval, std::min(silence_duration / 2, kMaxStandbyHelloInterval))
+                     : interval;
 }
 
 void Liveness::start_monitoring(LossRecovery& recovery, Duration server_idle_timeout) {
@@ -84,6 +88,7 @@ TimePoint Liveness::get_keepalive_time(bool is_retiring, bool has_unanswered_req
 
 void Liveness::defer_probe(const Address& server, TimePoint receive_horizon, TimePoint now) {
   const AnswerDelayLog::Delay delay = context_.answer_delays.find_delay(server, now);
+  is_server_late_ = delay.duration > Duration::zero();
   Duration deferral = delay.compute_deferral(recovery_->get_probe_count() + 1);
   // A call must survive its losses after a single stall, and after a link's queue has ended at once.
   deferral = std::min(deferral, std::max(recovery_->get_max_wait(),
@@ -98,9 +103,13 @@ void Liveness::defer_probe(const Address& server, TimePoint receive_horizon, Tim
 
 // A server can hold far more sparse connections than it could answer every few milliseconds. Such a
 // connection therefore probes no more often than it sends otherwise, except that a call gets several probes
-// in its timeout.
+// in its timeout. Every client has a standby connection to every replica, so one without a request backs off
+// from a silent server however few clients that has.
 bool Liveness::can_skip_probe(std::size_t call_count, bool has_live_call, TimePoint now) const {
-  if ((has_live_call && recovery_->get_probe_count() == 0) || !has_ack() ||
+  if (is_standby_ && is_silent() && !has_live_call)
+    return now - recovery_->get_last_send_time() <
+           std::min(recovery_->get_silence_duration() * 3 / 4, validity_period_ / kProbesPerValidityPeriod);
+  if ((has_live_call && recovery_->get_probe_count() < (is_server_late_ ? 1U : 2U)) || !has_ack() ||
       backoff_.get_round_duration() <= ProbeBackoff::kMinSparseRound)
     return false;
   const Duration silence_duration = recovery_->get_silence_duration();

@@ -18,8 +18,9 @@ inline constexpr CallError kConnectionForgotten{Status::kSessionReset,
 /// It holds every timeout that concerns a silent server, and sends nothing itself.
 class Liveness {
  public:
-  /// `context` outlives it.
-  explicit Liveness(CoreContext& context) : context_(context), backoff_(context.silent_peer_count) {}
+  /// `context` and `is_standby`, which is that of the Peer, outlive it.
+  Liveness(CoreContext& context, const bool& is_standby)
+      : context_(context), is_standby_(is_standby), backoff_(context.silent_peer_count) {}
 
   /// A HELLO leaves after `silence_duration`. Returns the minimum time until the next.
   Duration record_hello(Duration silence_duration);
@@ -142,6 +143,7 @@ class Liveness {
   }
 
   CoreContext& context_;
+  const bool& is_standby_;
   LossRecovery* recovery_ = nullptr;
   ProbeBackoff backoff_;
   Duration max_hello_interval_ = Duration::max();
@@ -159,6 +161,8 @@ class Liveness {
   std::uint8_t key_rejection_lifetime_ = 0;
   bool has_handshake_delay_ = false;
   bool has_skipped_probe_ = false;
+  /// At the latest defer_probe.
+  bool is_server_late_ = false;
   bool is_notice_answer_due_ = false;
   std::uint8_t notice_answer_count_ = 0;
 };

@@ -21,6 +21,8 @@ struct ReceivedHello {
   /// As in HandshakeParameters.
   bool is_resumption = false;
   bool keeps_secrets = false;
+  /// See HandshakeParameters.
+  std::uint32_t timestamp_us = 0;
 };
 
 /// What the other sockets of a server pass to one socket: the handshakes that are assigned to it, and the

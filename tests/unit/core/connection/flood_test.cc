@@ -65,6 +65,19 @@ TEST_F(FloodTest, RandomDatagramsCreateNoStateAndGetNoLargerAnswer) {
   EXPECT_EQ(get_client_statistics().datagrams_sent, 0U);
 }
 
+TEST_F(FloodTest, WelcomeEchoesTheTimestampAndIsNoLargerThanItsHello) {
+  start_nodes();
+  ConnectionRequest request(key, 1);
+  request.parameters.timestamp_us = 12'345;
+  const RecordedDatagram hello{client->get_address(), server->get_address(),
+                               seal_control(request.hello, key, request.parameters)};
+  deliver_datagram(hello);
+  const RecordedDatagram welcome = find_last_datagram(DatagramType::kWelcome);
+  EXPECT_THAT(detail::read_handshake_parameters<detail::Welcome>(as_bytes(welcome.bytes)),
+              (::testing::Optional(::testing::Field(&detail::HandshakeParameters::timestamp_us, 12'345U))));
+  EXPECT_LE(welcome.bytes.size(), hello.bytes.size());
+}
+
 TEST_F(FloodTest, ReplaysOfOneHelloCauseOneKeyExchange) {
   start_nodes({.thread_count = 2});
   RecordedDatagram hello = make_hello(1);

@@ -36,5 +36,18 @@ TEST_F(ShardCollapseTest, SlowReplicasRecoverFromAHandover) {
   EXPECT_GE(count_commands_during(2s), 400U);
 }
 
+TEST_F(ShardCollapseTest, StoppedBackupGetsFewDatagrams) {
+  simulation_.set_default_link({.latency = 1ms});
+  start_cluster();
+  Node& backup = *list_replicas().back();
+  backup.pause();
+  const BankWorkload workload(simulation_, get_machines().get_seeds(), kBankService, 1,
+                              {.client_count = 1, .sessions_per_client = 1, .mean_burst_interval = 100ms});
+  simulation_.run_for(20s);
+  const Statistics& statistics = workload.get_clients().front()->get_endpoint().get_statistics();
+  EXPECT_GT(statistics.calls_succeeded, 100U);
+  EXPECT_LT(statistics.hellos_sent + statistics.route_probes_sent + statistics.probes_sent, 60U);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test
