@@ -13,7 +13,8 @@ history leaves. A model developer showed the silent loss with `RollbackWitnessTe
 | The connection's handle, and the highest successful sequence of a method that is always a command | Chosen. The completion records already keep both across takeovers and snapshots. |
 
 An interceptor can respond in place of a command, so a replica with one lists no such method. Neither does a method with its own Prepare qualify, such as the ledger's. For those, the request with which a busy client
-refreshes its shard map every 2.5 to 5 s now has its claims, and each backup states how far it has applied the connection. That needs no further message.
+refreshes its shard map every 2.5 to 5 s now has its claims, and each backup states how far it has applied the connection. That needs no further message. The refresh has
+[since been replaced](client-control-traffic.md#no-periodic-map) by a check at the primary.
 
 ## Where it is checked
 

@@ -8,6 +8,6 @@ In virtual time, a slow thread with 400 connections finishes 3 of 300 calls in t
 **Cause.** Each stalled connection ticked, watched the replicas and searched the seeds by itself. Nothing bounded the sum of that work, which delayed the handshakes that would end the stalls.
 It is the client's side of [the overload of slow replicas](reconnections-collapse-a-shard.md).
 
-**Fix.** An endpoint has one `ShardLocator` per shard, and one `ControlBudget` that stretches the intervals of all watches, searches and ticks. The script then fails none of 270,283 calls, with its client 32% busy.
+**Fix.** An endpoint has one `ShardLocator` per shard, and [one `ControlBudget`](../client-control-traffic.md) that stretches the intervals of all watches, searches and ticks. The script then fails none of 270,283 calls, with its client 32% busy.
 
 **Tests.** `ThreadWithManyConnectionsRecoversFromAPauseOfThePrimary`, `ConnectionsToOneShardShareAWatch` and `StalledShardsShareOneRateOfRequests`.
