@@ -88,6 +88,7 @@ class Consensus::Implementation {
       process_.shard.cluster_id = record.cluster_id;
       process_.version = {};
     }
+    if (!join_index_ && is_member()) join_index_ = record.commit_index;
     learn_version(get_version(record), record.primary.id);
     commit_hint_.update_record(record);
     if (record.epoch != process_.get_epoch() || record.primary.id != process_.self.id) return;
@@ -142,9 +143,13 @@ class Consensus::Implementation {
   bool hears_serving_primary() const {
     return get_role() == ConsensusRole::kBackup && process_.primary_address && process_.hears_primary();
   }
+  /// The first heartbeats of a restarted process can be old ones. A recovery may have shortened the log.
+  bool has_log_of_join() const {
+    return log_receiver_.has_received(std::min(join_index_.value_or(0), records_.get_record()->commit_index));
+  }
   bool is_ready() const {
     return is_member() && (is_serving() || (hears_serving_primary() && log_receiver_.is_current() &&
-                                            process_.state == StateCondition::kPresent));
+                                            has_log_of_join() && process_.state == StateCondition::kPresent));
   }
 
   std::vector<Address> list_silent_peers() const {
@@ -502,6 +507,8 @@ class Consensus::Implementation {
   std::optional<Primary> primary_;
   /// A process tries each of its epochs once.
   Epoch led_epoch_ = 0;
+  /// The commit index of the first record that had this process as a member.
+  std::optional<LogIndex> join_index_;
   std::string failure_;
 
   TimePoint poll_time_;
