@@ -32,8 +32,11 @@ constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(3750);
 static_assert(kMaxRetryDelay < kRetryTokenLifetime);
 constexpr std::size_t kMaxAttemptExpiriesPerPoll = 32;
 
-bool is_connection_request(const Hello& hello) {
-  return hello.purpose == HelloPurpose::kConnect || hello.purpose == HelloPurpose::kInspect;
+bool has_valid_purpose(const Hello& hello, const HandshakeParameters& parameters) {
+  if (parameters.is_resumption) return hello.purpose == HelloPurpose::kAskIncarnation;
+  if (parameters.key_exchange)
+    return hello.purpose == HelloPurpose::kConnect || hello.purpose == HelloPurpose::kInspect;
+  return hello.purpose == HelloPurpose::kProbeRoute || hello.purpose == HelloPurpose::kAskIncarnation;
 }
 
 }  // namespace
@@ -66,9 +69,7 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
            compute_welcome_bytes(service_name.size(), keeps_secrets, parameters->timestamp_us != 0);
   };
   if (!parameters || !fits_welcome(parameters->service_name, false) ||
-      hello.purpose > HelloPurpose::kInspect || hello.max_datagram_bytes < kMinDatagramLimit ||
-      (parameters->is_resumption ? hello.purpose != HelloPurpose::kAskIncarnation
-                                 : is_connection_request(hello) != parameters->key_exchange.has_value())) {
+      !has_valid_purpose(hello, *parameters) || hello.max_datagram_bytes < kMinDatagramLimit) {
     if (is_authentic) ++statistics.datagrams_malformed;
     return;
   }

@@ -158,7 +158,7 @@ TEST_F(ResumptionTest, ClientUsesNoSecretOfAnExpiredOrResumedConnection) {
 
 // A server of an earlier release ignores both parameters.
 TEST_F(ResumptionTest, ClientDoesNotResumeUnlessTheServerKeepsSecrets) {
-  drop_filter = [this](RecordedDatagram datagram) {
+  drop_filter = [this](const RecordedDatagram& datagram) {
     if (datagram.get_type() != DatagramType::kHello) return false;
     detail::HandshakeParameters parameters = parse_parameters<Hello>(datagram);
     if (!std::exchange(parameters.keeps_secrets, false)) return false;
