@@ -47,7 +47,7 @@ The slowest clients' datagrams showed two further causes. Both fixes were measur
 | The opening call has no deadline, so it counted as abandoned, and a connection among hundreds skipped its probes | No probe is skipped while the resolver holds calls back | A client that lost its opening and the answer to it had needed 249 ms |
 | All first packets wait in the new primary's socket, so none showed the cost of a batch. Repeated probes were 100 us per client apart, up to 200 ms | A connection starts with the cost that the other connection to its server has measured | The worst seed fell from 256 to 101 ms |
 
-On 4 of 32 seeds a gap of 100 to 300 ms remained, in which a rare caller had lost a call and its first probe long after the takeover. Its second probe is now [never skipped](late-answers.md) either.
+On 4 of 32 seeds a gap of 100 to 300 ms remained, in which a rare caller had lost a call and its first probe long after the takeover. Its second probe is now never skipped either.
 
 ## What failed
 

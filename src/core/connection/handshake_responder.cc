@@ -91,10 +91,7 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
   if (hello.purpose == HelloPurpose::kAskIncarnation && !parameters->is_resumption) {
     send_notice(received, NoticeReason::kIncarnation, connections_.get_incarnation(), false);
   } else if (hello.purpose == HelloPurpose::kProbeRoute) {
-    const bool is_full = group_ != nullptr ? group_->is_full() : connections_.is_full();
-    send_notice(received, NoticeReason::kRouteAlive,
-                (connections_.is_draining() ? Notice::kDrainingFlag : 0) | (is_full ? Notice::kFullFlag : 0),
-                states_service_name);
+    send_notice(received, NoticeReason::kRouteAlive, get_route_flags(), states_service_name);
   } else if (*common_key != key_id) {
     send_notice(received, NoticeReason::kUseOtherKey, 0, false);
   } else if (parameters->service_name.empty() &&
@@ -105,6 +102,11 @@ void HandshakeResponder::handle_hello(ByteView datagram, const ReceivedBatch& ba
         parameters->keeps_secrets && fits_welcome(context_.options.service_name.get_text(), true);
     handle_connection_request(received, *parameters, now);
   }
+}
+
+std::uint64_t HandshakeResponder::get_route_flags() const {
+  const bool is_full = group_ != nullptr ? group_->is_full() : connections_.is_full();
+  return (connections_.is_draining() ? Notice::kDrainingFlag : 0) | (is_full ? Notice::kFullFlag : 0);
 }
 
 void HandshakeResponder::handle_connection_request(ReceivedHello received,

@@ -56,6 +56,8 @@ class HandshakeResponder {
   static AttemptId get_attempt_id(const Hello& hello) {
     return {hello.handshake.client_nonce, hello.header.key_id};
   }
+  /// Returns the value of a NOTICE with kRouteAlive.
+  std::uint64_t get_route_flags() const;
   /// `received` has a key of the ring, which is the first that its client offers.
   void handle_connection_request(ReceivedHello received, const HandshakeParameters& parameters,
                                  TimePoint now);
