@@ -56,7 +56,7 @@ The cost is that the PTO then covers the whole commit, so a lost request is repe
 
 ## Results
 
-Virtual time, 100 s at 1% loss, three seeds, f9c9dc78 against 53356c35. The new build includes the other changes between those commits. *Jitter* stalls each link for a mean of 0.6 ms in 2.1, and *stalls* for 10 ms in 200.
+Virtual time, 100 s at 1% loss, three seeds, f9c9dc78 against bde6c892 with the limit on the rate. The new build includes the other changes between those commits. *Jitter* stalls each link for a mean of 0.6 ms in 2.1, and *stalls* for 10 ms in 200.
 
 | Network | Datagrams per call | p50, ms | p99, ms |
 |---|---|---|---|
