@@ -219,6 +219,8 @@ The false verdicts were [traced and fixed](failing-peers.md#false-verdicts) late
 quarter fewer datagrams in the overload. The server then recovered from the test's pause of 100 ms, but from none of 300 ms or 1.5 s, where probes and
 cancellations alone saturate it. That would have passed the test and left the bug, so it was not kept.
 
+[Waiting for late answers](late-answers.md) later ended the collapse after a pause. That page also has the attempts for a restarted server.
+
 ## The size of a HELLO
 
 No answer may exceed its HELLO. Padding every HELLO to 256 bytes was simplest, and failed twice: it did not cross an IPv6 route with an MTU of 300, and after 300 simultaneous

@@ -42,4 +42,17 @@ None was kept: none passes, and each gives up protection against probe storms. T
 **Bound.** An exchange fails in 12% of the attempts, so among 9,000 senders' waves one needs about six attempts, within 13.6 ms. On ten seeds, 90 of 300 waves are late. With every probe at one PTO and
 carrying the requests, 10 are: the first wave of each seed, which includes the handshakes. Passing thus needs no backoff of probes, and probably none of HELLOs, which would bring back the probe storms.
 
+**Third attempt.** [Late answers](../late-answers.md) now end probe storms, so the spacing could start later while the server's answers are prompt. None of these passes:
+
+| Variant | Late waves of 30 |
+|---|---|
+| Unchanged | 4 |
+| Eight probes one PTO apart | 2 |
+| Those probes also carry copies | 5 |
+| Only the first two carry copies, with the usual spacing | 20 |
+| No ack gaps | 11 |
+| No ack gaps, and eight probes with copies | 14 |
+
+Copies probably overflow the queue that has dropped their originals. The second row would also send eight probes per client into each stall, before any answer can be late.
+
 **Test.** `KnownIssue.ConsecutiveLossesDoNotDelayTheEndOfAWave`. It uses 6% loss, so that it does not depend on a rare seed.

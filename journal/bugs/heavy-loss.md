@@ -1,4 +1,4 @@
-# Heavy loss collapses the goodput, and a session stays with a lossy server (open)
+# Heavy loss collapses the goodput, and a session stays with a lossy server (half open)
 
 **Found by** a model tester, on real processes.
 
@@ -7,9 +7,19 @@ In virtual time, 24 clients with a round trip of 0.5 ms get all but 0.3% of 20,0
 
 A session to two servers mostly stays with one that loses half of its datagrams, and 14 to 48% of its calls fail. It leaves one that loses all.
 
-**Causes, from reading the code.** `CongestionController` cuts its window in every round at that loss rate. It keeps one datagram per round trip only outside an incast, so many backlogged clients probably also get
-ack gaps; that was not traced. A session changes its server only if that is silent, down or draining.
+**Cause of the collapse.** `CongestionController` cuts its window in every round at that loss rate. It kept one datagram per round trip only outside an incast, and 24 backlogged clients counted as one, so they got
+ack gaps too. The guess that the probe backoff causes it was wrong.
 
-**No fix was tried yet.**
+| Goodput of 24 clients, one seed | 30,000 calls/s offered | 50,000 |
+|---|---|---|
+| Before | 2,644 | 2,699 |
+| Eight probes one PTO apart | 4,815 | 2,539 |
+| Those probes also carry copies | 3,383 | 3,463 |
+| Loss counts as congestion from 45% instead of 20% | 29,702 | 49,929 |
+| **Chosen:** no ack gap for a loss without a queue, if the server states fewer than 64 clients | 30,227 | 46,957 |
 
-**Tests.** `DozensOfClientsKeepTheirGoodputIfAThirdIsLost` and `SessionLeavesAServerThatLosesHalfOfItsDatagrams`, expected failures.
+The fourth row would let a policer drop 45% for good, so it was not tested further. With more clients, a shallow queue overflows without showing a delay, so they still get gaps. The fix was not run on real processes.
+
+**Open.** A session changes its server only if that is silent, down or draining. No fix was tried.
+
+**Tests.** `HeavyLossGoodput.DozensOfClientsKeepTheirGoodputIfAThirdIsLost`, and the expected failure `SessionLeavesAServerThatLosesHalfOfItsDatagrams`.

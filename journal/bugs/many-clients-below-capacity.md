@@ -33,6 +33,18 @@ So the refusals shorten the overload and do not cause it.
 **What remains** is 9 failures in 127,000 calls of 12 seeds. Of six traced ones, two had waited 0.75 ms for the batch delay, so their first probe, 1 ms later, came too late. The others lost a datagram,
 and their copy was lost too or met a queue of 0.9 ms. Counting the probe's time from the submission would save the first kind, a third; the test needs a quarter of today's rate to pass on most seeds. Nothing was changed.
 
+**Earlier or more copies fail too.** Failed calls per 10,000 on seeds 1 to 4, against a limit of 1:
+
+| Variant | Failed |
+|---|---|
+| The first probe after half of the timeout, as now | 2.8, 0, 0, 0 |
+| After 0.375 of it | 299, 0, 0, 0 |
+| After 0.45 | 1.9, 0, 0, 0 |
+| After 0.55 | 4.7, 1.9, 0, 3.8 |
+| Three or four probes carry copies | 2.8, 0, 0, 0 |
+
+The queues that matter here are below the 4 ms from which an [answer counts as late](../late-answers.md).
+
 **Test.** `KnownIssue.TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity`.
 
 ## Partly fixed: 100,000 connections

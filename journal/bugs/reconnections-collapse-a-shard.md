@@ -1,6 +1,6 @@
 # The reconnections of a takeover keep slow replicas overloaded
 
-**Open.** Found on [separate machines](../where-the-time-goes.md), whose tunnel spends over 100 us of processor time on each exchange of datagrams.
+Found on [separate machines](../where-the-time-goes.md), whose tunnel spends over 100 us of processor time on each exchange of datagrams.
 
 | Machines, with about 600 connections per shard | What happened |
 |---|---|
@@ -16,6 +16,7 @@ until one handover, and then runs 27, 20, 4 and no calls in the following second
 
 **Tried.** [Fewer watches and searches](watches-overload-slow-shards.md) made two-core machines work, and did not save one-core machines. Nor did starting the clients over 8 s, or spreading their seeds.
 
-**What a fix needs.** Probes and HELLOs that keep backing off while the answers are late. That changes loss recovery, and the recovery target of 100 ms with it, so it was not attempted.
+**Fix.** [Probes and HELLOs wait for late answers](../late-answers.md). With that and resumed connections, the test's shard caught up about 3 to 4 s after the handover on four seeds, which is near the test's limit.
+That was before the watches became cheaper.
 
-**Test.** `SlowReplicasRecoverFromAHandover` is an expected failure.
+**Test.** `ShardCollapseTest.SlowReplicasRecoverFromAHandover`.

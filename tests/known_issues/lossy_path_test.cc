@@ -1,4 +1,4 @@
-// Open bugs on paths that lose a third or more of their datagrams. See journal/bugs/heavy-loss.md.
+// An open bug on a path that loses half of its datagrams. See journal/bugs/heavy-loss.md.
 
 #include <gtest/gtest-spi.h>
 
@@ -6,20 +6,6 @@
 
 namespace crpc::testing {
 namespace {
-
-TEST(KnownIssueLossyPath, DozensOfClientsKeepTheirGoodputIfAThirdIsLost) {
-  const auto measure_goodput = [](double calls_per_second) {
-    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
-    star.start_server({.latency = 250us, .faults = {.loss = 0.33}}, kKernelCosts);
-    star.add_open_loop_clients(24, calls_per_second, {272, 272, {.timeout = 1s}});
-    return star.measure_goodput(2s, 1s);
-  };
-  // The path carries this rate, so a higher load must not get less.
-  ASSERT_GT(measure_goodput(12'000), 11'000);
-  const double goodput = measure_goodput(50'000);
-  ASSERT_GT(goodput, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 11'000), "goodput");
-}
 
 TEST(KnownIssueLossyPath, SessionLeavesAServerThatLosesHalfOfItsDatagrams) {
   const auto measure_failure_fraction = [](double loss) {

@@ -429,7 +429,10 @@ double CongestionController::compute_growth(bool is_window_used) {
 double CongestionController::compute_max_ack_gap(const AckSample& sample) const {
   if (limited_rounds_ == 0) return 0;
   // Small calls outside an incast keep one datagram per round trip under a loss that comes without a queue.
-  if (traffic_class_ == TrafficClass::kSmall && !is_incast() && get_heavy_loss_rate() > 0) return 0;
+  // So do those of clients that are too few to overflow a shallow queue with it.
+  if (traffic_class_ == TrafficClass::kSmall &&
+      (!is_incast() || sample.client_count < kMinIncastClientCount) && get_heavy_loss_rate() > 0)
+    return 0;
   double client_count = sample.client_count;
   // A transfer waits for one gap per datagram, so it cannot afford to count clients that hardly use the link.
   if (traffic_class_ == TrafficClass::kBulk)

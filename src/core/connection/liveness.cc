@@ -93,8 +93,6 @@ void Liveness::defer_probe(const Address& server, TimePoint receive_horizon, Tim
   // A call must survive its losses after a single stall, and after a link's queue has ended at once.
   deferral = std::min(deferral, std::max(recovery_->get_max_wait(),
                                          delay.is_lasting ? 2 * delay.server_duration : Duration::zero()));
-  if (const Duration lag = now - receive_horizon; lag >= AnswerDelayLog::kMinDelay)
-    deferral = std::max(deferral, lag / 2);
   if (deferral == Duration::zero() || recovery_->get_last_send_time() == TimePoint::max()) return;
   const TimePoint time =
       recovery_->get_last_send_time() + std::min(deferral, validity_period_ / kProbesPerValidityPeriod);

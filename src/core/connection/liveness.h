@@ -101,8 +101,8 @@ class Liveness {
   /// True if an empty packet must answer a retirement notice, although an earlier packet is in flight.
   bool is_notice_answer_due() const { return is_notice_answer_due_; }
   void record_keepalive() { notice_answer_count_ += std::exchange(is_notice_answer_due_, false) ? 1 : 0; }
-  /// The probe timeout has expired. Moves it if the answer of `server` may just
-  /// be late, or wait unread among the datagrams after `receive_horizon`.
+  /// The probe timeout has expired. Moves it past `receive_horizon` if the answer of `server` may just be
+  /// late.
   void defer_probe(const Address& server, TimePoint receive_horizon, TimePoint now);
   /// The probe timeout has expired, and the server has `call_count` calls of the connection. Returns true if
   /// a sparse connection may omit this probe, provided that no other call waits.

@@ -34,5 +34,17 @@ TEST_F(LossyPath, ShedCallsNameTheLossAndNoOverload) {
   EXPECT_EQ(shed_result->status, Status::kTimeout);
 }
 
+TEST(HeavyLossGoodput, DozensOfClientsKeepTheirGoodputIfAThirdIsLost) {
+  const auto measure_goodput = [](double calls_per_second) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({.latency = 250us, .faults = {.loss = 0.33}}, kKernelCosts);
+    star.add_open_loop_clients(24, calls_per_second, {272, 272, {.timeout = 1s}});
+    return star.measure_goodput(2s, 1s);
+  };
+  // The path carries this rate, so a higher load must not get less.
+  ASSERT_GT(measure_goodput(12'000), 11'000);
+  EXPECT_GT(measure_goodput(50'000), 11'000);
+}
+
 }  // namespace
 }  // namespace crpc::testing

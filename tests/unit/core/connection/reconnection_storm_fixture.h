@@ -23,9 +23,10 @@ class ReconnectionStormTest : public SimulationTest {
         server->consume_cpu_time(1ms, 0);
       return false;
     };
+    testing::Node* storm_client = nullptr;
     for (std::uint32_t index = 0; index < kConnectionCount; ++index) {
-      if (index % 400 == 0) storm_clients.push_back(&add_client());
-      sessions.push_back(storm_clients.back()->open_session(*server, {.connection_index = index}));
+      if (index % 400 == 0) storm_client = &add_client();
+      sessions.push_back(storm_client->open_session(*server, {.connection_index = index}));
     }
   }
 
@@ -51,7 +52,6 @@ class ReconnectionStormTest : public SimulationTest {
     }
   }
 
-  std::vector<testing::Node*> storm_clients;
   std::vector<Session> sessions;
   std::set<std::uint64_t> connection_ids;
   std::size_t hello_count = 0;
