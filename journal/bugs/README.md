@@ -131,7 +131,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [The responses of deferred large requests took every slot](deferred-responses-take-all-slots.md)
 - [After a spike of large responses, a retrying session failed every call](expired-pulls-go-first.md)
 - [Dozens of clients that overload a link with 4 MB responses lose goodput (open)](overloaded-large-responses.md)
-- [Heavy loss collapses the goodput, and a session stays with a lossy server (open)](heavy-loss.md)
+- [Heavy loss collapses the goodput, and a session stays with a lossy server (half open)](heavy-loss.md)
 - [Unrelated open calls disable the copies of a fan-out](fan-out-beside-pending-calls.md)
 - [Fast requests lifted the limit of large responses, and failed with them](fast-requests-disable-response-limit.md)
 - [The first wave of a feasible incast timed calls out](incast-first-wave.md)
