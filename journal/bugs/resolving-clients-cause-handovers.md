@@ -8,6 +8,7 @@ Each resets all connections and discards the transfers in progress. In virtual t
 **Cause.** `ShardResolver` called the primary silent if no connection for new calls got answers. A client with only unresolved calls had no such connection, and
 fetched its results on the locator's session. The primary did not count it as active either, so after two rounds of `PeerMonitor` the cut-off clients seemed to be the majority.
 
-**Fix.** A watch reports a connection as cut off only after 100 ms without an answer on any connection that has its calls, its opening or its resolution. The script then has no handover, and all 80 results arrive within 8.5 s.
+**Fix.** A watch reports a connection as cut off only after 100 ms without an answer on any connection that has its calls, its opening or its resolution. The script then has no handover, and all 80 results arrive within about 9 s.
+In 5 of 12 runs on a contended host, 129 to 413 of another client's small calls were `server_overloaded` while those results filled the primary's link. That was not traced.
 
 **Test.** `LongResolutionsCauseNoHandover`. `ShortResolutionsCauseNoHandover` is its control.

@@ -8,6 +8,6 @@ In virtual time, a slow thread with 400 connections finishes 3 of 300 calls in t
 **Cause.** Each stalled connection ticked, watched the replicas and searched the seeds by itself. Nothing bounded the sum of that work, which delayed the handshakes that would end the stalls.
 It is the client's side of [the overload of slow replicas](reconnections-collapse-a-shard.md).
 
-**Fix.** An endpoint has one `ShardLocator` per shard, and [one `ControlBudget`](../client-control-traffic.md) that stretches the intervals of all watches, searches and ticks. The script then fails none of 270,283 calls, with its client 32% busy.
+**Fix.** An endpoint has one `ShardLocator` per shard, and [one `ControlBudget`](../client-control-traffic.md) that stretches the intervals of all watches, searches and ticks. In three runs on a contended host, the script then failed 0, 0 and 12,987 of 270,283 calls, with its client 25 to 32% busy. The cause in the last was not traced.
 
 **Tests.** `ThreadWithManyConnectionsRecoversFromAPauseOfThePrimary`, `ConnectionsToOneShardShareAWatch` and `StalledShardsShareOneRateOfRequests`.
