@@ -17,13 +17,17 @@ namespace {
 constexpr Duration kStepInterval = std::chrono::milliseconds(20);
 constexpr Duration kIdlePingInterval = std::chrono::milliseconds(200);
 constexpr Duration kObservationInterval = std::chrono::milliseconds(50);
-/// A third of them last longer than a pause of 300 ms.
-constexpr std::size_t kPrimaryPingCount = 50;
+/// Loss fails calls, so it needs a quick decision.
+constexpr std::size_t kLossPingCount = 50;
+constexpr double kMinLossShare = 0.33;
+/// A handover costs about a second of throughput, and the successor's machine may have another primary. So it
+/// pays only if the host lastingly withholds most of its time.
+constexpr std::size_t kPrimaryPingCount = 100;
+constexpr double kMinSlowShare = 0.5;
 /// A backup on an equally slow host can have a good second.
 constexpr std::size_t kBackupPingCount = 150;
-/// The shares of slow pings from which the primary is measured at each step, and from which it is slow.
+/// From this share of slow pings, the primary is measured at each step.
 constexpr double kSuspectShare = 0.15;
-constexpr double kSlowShare = 0.33;
 constexpr double kMinSlowShareRatio = 6;
 constexpr Duration kStallWindow = std::chrono::seconds(2);
 constexpr double kMaxStalledShare = 0.1;
@@ -74,7 +78,7 @@ void PrimaryObserver::set_log_port(const Address& peer, const LogPort& log_port)
 void PrimaryObserver::measure_own_stalls(TimePoint now) {
   const Duration gap = std::min(now - std::exchange(turn_time_, now), kStallWindow);
   const double weight = 1.0 * gap / kStallWindow;
-  stalled_share_ += ((gap > 2 * max_delay_ ? 1 : 0) - stalled_share_) * weight;
+  stalled_share_ += ((gap > max_turn_gap_ ? 1 : 0) - stalled_share_) * weight;
 }
 
 void PrimaryObserver::poll(TimePoint now) {
@@ -101,8 +105,8 @@ PrimaryObservation PrimaryObserver::measure_delays(const Address& primary_addres
   auto& [backup_address, backup] =
       targets_.begin()->first != primary_address ? *targets_.begin() : *targets_.rbegin();
   // A port that answers nothing is blocked, or its replica is about to be replaced.
-  const bool is_answering = primary.pings.size() < kPrimaryPingCount ||
-                            std::any_of(primary.pings.end() - kPrimaryPingCount, primary.pings.end(),
+  const bool is_answering = primary.pings.size() < kLossPingCount ||
+                            std::any_of(primary.pings.end() - kLossPingCount, primary.pings.end(),
                                         [](const Ping& ping) { return ping.round_trip.has_value(); });
   if (!is_answering || get_slow_share(primary, nullptr, kPrimaryPingCount, now) < kSuspectShare) {
     if (!primary.pings.empty() && now - primary.pings.back().send_time < kIdlePingInterval)
@@ -112,8 +116,12 @@ PrimaryObservation PrimaryObserver::measure_delays(const Address& primary_addres
     send_ping(primary_address, primary, now);
     return observation;
   }
-  if (primary.pings.size() >= kPrimaryPingCount) {
-    observation.is_primary_slow = get_slow_share(primary, nullptr, kPrimaryPingCount, now) >= kSlowShare;
+  if (primary.pings.size() >= kLossPingCount) {
+    const auto loss_count = std::count_if(primary.pings.end() - kLossPingCount, primary.pings.end(),
+                                          [](const Ping& ping) { return ping.has_loss; });
+    observation.is_primary_slow = static_cast<double>(loss_count) >= kMinLossShare * kLossPingCount ||
+                                  (primary.pings.size() >= kPrimaryPingCount &&
+                                   get_slow_share(primary, nullptr, kPrimaryPingCount, now) >= kMinSlowShare);
     observation.prefers_other_backup =
         backup.min_round_trip != Duration::max() &&
         get_slow_share(primary, &backup, kPrimaryPingCount, now) >=

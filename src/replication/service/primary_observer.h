@@ -15,7 +15,7 @@ struct PrimaryObservation {
   Address observer;
   /// The connections of clients to which the primary is silent, while it answers the observer promptly.
   std::uint64_t cut_off_count = 0;
-  /// A third of the observer's pings to the primary were late or lost a packet.
+  /// A third of the observer's pings to the primary lost a packet, or half of them were late.
   bool is_primary_slow = false;
   /// Its pings to the other backup did far better.
   bool prefers_other_backup = false;
@@ -42,7 +42,8 @@ class PrimaryObserver {
       : address_(address),
         consensus_(consensus),
         peers_(peers),
-        max_delay_(min_election_timeout / 10),
+        max_delay_(min_election_timeout * 3 / 5),
+        max_turn_gap_(min_election_timeout / 5),
         clock_(clock),
         count_cut_off_clients_(std::move(count_cut_off_clients)) {}
 
@@ -81,9 +82,10 @@ class PrimaryObserver {
   const Address address_;
   const Consensus& consensus_;
   PeerSessions& peers_;
-  /// A ping with a longer delay is late. It is also the tick of consensus, so turns are at most this far
-  /// apart.
+  /// A ping with a longer delay is late. A healthy host that is saturated delays them by a few milliseconds.
   const Duration max_delay_;
+  /// Two ticks of consensus.
+  const Duration max_turn_gap_;
   const Endpoint& clock_;
   const std::function<std::uint64_t()> count_cut_off_clients_;
   std::map<Address, Target> targets_;

@@ -81,23 +81,24 @@ TEST_F(PrimaryChoiceTest, OverloadWithSlowQueriesCausesNoHandover) {
   start_fleet_shard();
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
     get_state(index).query_hook = [this](Operation&) {
-      consume_log_thread_time(20ms);
+      consume_log_thread_time(100ms);
       return true;
     };
   }
   streams
       .emplace_back(simulation, session, crpc::testing::CallShape{.response_bytes = 0, .method = kListMethod})
       .start_closed_loop(4);
-  EXPECT_GT(measure_goodput(5s), 40);
+  EXPECT_GT(measure_goodput(5s), 8);
   EXPECT_THAT(log_text, HasSubstr("it stays, because its operations cause that"));
   EXPECT_EQ(get_epoch(), 1U) << log_text;
 }
 
 TEST_F(PrimaryChoiceTest, SlownessThatFollowsThePrimaryCausesOneHandoverPerMinute) {
   start_fleet_shard();
+  raise_election_timeout();
   for (int count = 0; count < 100; ++count) {
     stalls = {};
-    stalls.at(wait_for_primary()) = kPreemptedHost;
+    stalls.at(wait_for_primary()) = kStarvedHost;
     simulation.run_for(200ms);
   }
   EXPECT_EQ(get_epoch(), 2U) << log_text;
@@ -107,33 +108,36 @@ class SlowHostTest : public StallingHostFixture, public ::testing::WithParamInte
  protected:
   SlowHostTest() { random.seed(options.seed = GetParam()); }
 
-  /// Replica 2 stays fast.
-  void expect_one_handover(const StallOptions& slow_host, std::size_t slow_count) {
+  /// Replica 0 starves, and replica 2 stays fast.
+  void expect_one_handover(const StallOptions& second_host) {
     start_fleet_shard();
     start_clients(10, 300);
-    // These raise the election timeout, so that no stall causes a takeover.
-    for (int count = 0; count < 3; ++count) {
-      simulation.run_for(200ms);
-      pause_replica(0, 38ms);
-    }
+    raise_election_timeout();
     ASSERT_EQ(get_epoch(), 1U) << log_text;
-    std::fill_n(stalls.begin(), slow_count, slow_host);
+    stalls = {kStarvedHost, second_host, {}};
     const TimePoint start_time = simulation.get_time();
     EXPECT_TRUE(
-        simulation.run_until([&] { return cluster->find_primary() != nullptr && get_epoch() > 1; }, 5s));
+        simulation.run_until([&] { return cluster->find_primary() != nullptr && get_epoch() > 1; }, 8s));
     RecordProperty("decision_ms", static_cast<int>((simulation.get_time() - start_time) / 1ms));
     simulation.run_for(7s);
-    EXPECT_GE(wait_for_primary(), slow_count) << log_text;
+    EXPECT_GE(wait_for_primary(), second_host.max_stall > 0s ? 2U : 1U) << log_text;
     EXPECT_EQ(get_epoch(), 2U) << log_text;
     EXPECT_EQ(count_failures(), 0U);
   }
 };
 
-TEST_P(SlowHostTest, PrimaryLeavesAHostWithLongStalls) { expect_one_handover(kSaturatedSlowHost, 1); }
+TEST_P(SlowHostTest, PrimaryLeavesAStarvedHost) { expect_one_handover({}); }
 
-TEST_P(SlowHostTest, PrimaryLeavesAHostWithShortStalls) { expect_one_handover(kPreemptedHost, 1); }
+TEST_P(SlowHostTest, PrimaryAvoidsASlowBackup) { expect_one_handover(kPreemptedHost); }
 
-TEST_P(SlowHostTest, PrimaryAvoidsAnEquallySlowBackup) { expect_one_handover(kPreemptedHost, 2); }
+// Beside a second primary it would be no faster.
+TEST_P(SlowHostTest, PrimaryStaysOnAHostThatLosesHalfOfItsTimeInShortStalls) {
+  start_fleet_shard();
+  start_clients(10, 300);
+  stalls.front() = kPreemptedHost;
+  EXPECT_GT(measure_goodput(10s), 250);
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
+}
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowHostTest, ::testing::Range<std::uint64_t>(1, 3));
 

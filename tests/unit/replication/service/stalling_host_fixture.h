@@ -16,8 +16,10 @@ class StallingHostFixture : public ShardLoadFixture {
   static constexpr StallOptions kIdleSlowHost{400ms, 5ms, 60ms};
   /// It loses about 45% of its time.
   static constexpr StallOptions kSaturatedSlowHost{100ms, 10ms, 300ms};
-  /// It loses about 60% of its time.
-  static constexpr StallOptions kPreemptedHost{8ms, 4ms, 25ms};
+  /// It loses about half of its time.
+  static constexpr StallOptions kPreemptedHost{12ms, 4ms, 25ms};
+  /// It loses about 80% of its time.
+  static constexpr StallOptions kStarvedHost{40ms, 80ms, 250ms};
 
   void start_fleet_shard() {
     simulation.set_default_link({.latency = 1ms, .faults = {.loss = 0.01}});
@@ -38,6 +40,13 @@ class StallingHostFixture : public ShardLoadFixture {
     get_node(index).pause();
     simulation.run_for(duration);
     get_node(index).resume();
+  }
+  /// Afterwards no stall of replica 0 causes a takeover.
+  void raise_election_timeout() {
+    for (int count = 0; count < 3; ++count) {
+      simulation.run_for(200ms);
+      pause_replica(0, 38ms);
+    }
   }
   Epoch get_epoch() { return cluster->get_records().front().epoch; }
   /// Returns how long a command takes right after a crash of the primary.
