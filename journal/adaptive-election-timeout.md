@@ -45,6 +45,10 @@ Cells are the takeovers in 10 s of saturation, for three seeds.
 | After 5 s of idle stalls | 20, 14, 15 | 0, 0, 0 |
 | After no stall at all | 19, 17, 15 | 1, 0, 2 |
 
+Of 60 seeds, none had a takeover in the first case, though their idle phases had 16 in all. The second case had 53, and at most 3 in a run.
+
+On 99 real machines with default options, the fixed timeout had 15 and 8 takeovers in two runs, and the first failed 4,338 of 5.7 million calls. With this change, and others of the same day, five runs had no takeover and no failed call.
+
 **The cost.** For 30 s after two stalls of the primary, its crash leaves a gap of up to 500 ms. Calls to a primary that has lost both backups are refused after 500 ms instead of 50.
 If the response to a held call is lost, its client polls for it after up to half of the time that it has waited. At 3% loss, the last of 40 clients so finished up to 280 ms after a lapse of 0.4 s, where
 reconnecting took under 80 ms. `BacklogLeavesPromptlyAfterTheShardHasRefusedForLong` is about refused connections, so it now submits its calls once the primary refuses.
