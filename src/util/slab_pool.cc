@@ -13,8 +13,6 @@ namespace {
 /// A backlog that returns within this time finds its pages resident.
 constexpr Duration kSlabRetention = std::chrono::seconds(1);
 constexpr Duration kSlabTrimInterval = std::chrono::milliseconds(2);
-/// Prefetching a larger block stalls until most of it has arrived, and a CallWindow rarely fills one.
-constexpr std::size_t kMaxPrefetchBytes = 1024;
 
 }  // namespace
 
@@ -44,8 +42,7 @@ void* SlabPool::allocate_in_slab(std::size_t size) {
   void* block = slab.free_blocks;
   if (block != nullptr) {
     slab.free_blocks = slab.free_blocks->next;
-    if (slab.free_blocks != nullptr)
-      prefetch_for_write(slab.free_blocks, size <= kMaxPrefetchBytes ? size : 1);
+    if (slab.free_blocks != nullptr) prefetch_for_write(slab.free_blocks, size);
   } else {
     block = reinterpret_cast<std::byte*>(&slab) + slab.unused_offset;
     slab.unused_offset += size_class.bytes;

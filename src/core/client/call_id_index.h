@@ -37,18 +37,22 @@ class CallIdIndex {
   /// Suits the default Limits::max_queued_calls. A further step would rehash that many calls in one poll.
   static constexpr std::size_t kMaxBucketCount = 32768;
 
-  Bucket& get_bucket(CallId id) { return buckets_[(id / kCallsPerBucket * 0x9E37'79B9'7F4A'7C15) >> shift_]; }
+  /// Rising ids walk through the table in order. Each pass is shifted, so that a stride uses all buckets.
+  Bucket& get_bucket(CallId id) {
+    const CallId group = id / kCallsPerBucket;
+    return buckets_[(group + (group >> index_bits_)) & ((CallId{1} << index_bits_) - 1)];
+  }
   [[gnu::cold, gnu::noinline]] void grow_table() {
     std::vector<Bucket> old_buckets(buckets_.size() * kGrowthFactor);
     old_buckets.swap(buckets_);
-    shift_ -= std::countr_zero(kGrowthFactor);
+    index_bits_ += std::countr_zero(kGrowthFactor);
     max_call_count_ = buckets_.size() < kMaxBucketCount ? buckets_.size() * kCallsPerBucket : SIZE_MAX;
     for (Bucket& bucket : old_buckets)
       bucket.clear_and_dispose([this](DetachedCall* call) { add_call(*call); });
   }
 
   std::vector<Bucket> buckets_ = std::vector<Bucket>(kMinBucketCount);
-  int shift_ = 64 - std::countr_zero(kMinBucketCount);
+  int index_bits_ = std::countr_zero(kMinBucketCount);
   std::size_t max_call_count_ = kMinBucketCount * kCallsPerBucket;
 };
 
