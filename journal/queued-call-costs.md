@@ -35,6 +35,39 @@ CPU time per call of client and server together on the simulated network, in ns,
 
 Constructing the record in place and inlining `update_readiness` saved about 120 instructions, which pays for the index. The first version also made `release_slot` too large to inline, which cost direct calls 19.
 
+## Still open: a backlog at peak load
+
+**With one timeout, a queued call still takes 1,400 instructions more than a direct one, and twice the time.** No part dominates: 270 to build the record, 330 to link and unlink it, 230 for the limits, 250 for the turns of
+sessions, 190 to move it to the window, and 170 to allocate and free it. During a drain, most new calls pass the backlog, and those functions have only about 15% of the thread's samples.
+
+`crpc-ledger` with one generator thread, 46 connections and 7,682 sessions, and a server that pauses for 80 ms. Thousands of successful calls/s, median (worst) of five alternating runs, on machines that ran nothing else. Their
+speed still varied by a half between runs. "Before" is 3a84595a.
+
+| Series | Load | Before | After |
+|---|---|---|---|
+| A hashed index, and no prefetch of slab blocks over 1 KB | Closed loop, 75 x 167 x 1 | 1,162 (1,138) | 1,670 (1,143) |
+| | Closed loop, 4 x 32 x 8 | 1,593 (1,291) | 1,581 (1,360) |
+| | 900 offered | 796 (761) | 899 (846) |
+| | 1,300 | 885 (791) | 934 (781) |
+| | 1,700 | 1,279 (856) | 876 (811) |
+| | 402 connections to a shard | 469 (317) | 474 (217) |
+| As chosen: an index that rising ids walk in order, and the prefetch | 1,300 | 1,279 (1,016) | 1,047 (845) |
+| | 2,000 | 1,192 (1,082) | 1,235 (1,102) |
+| | 402 connections to a shard | 489 (332) | 545 (491) |
+
+So no gain is shown for a drain, and a loss at the edge of the thread's capacity is not excluded: four of the five pairs at 1,300 in the second series were slower. The two changes between the series were not measured apart.
+
+| Not kept | Result |
+|---|---|
+| The slab that last got a free block serves the next one | Within the noise of 20% on the simulated network |
+| Prefetching a call's neighbours in the list of deadlines | The same |
+| Erasing a connection from the scheduler's tree without climbing to its header | That function kept 3% of the samples |
+
+Not tried: queueing a connection's calls in wire format and in order of arrival, which would save the second copy and most links, but give up the sessions' turns.
+
+**A saturated client with 402 connections to a shard** and 8 calls on each has a flat profile: the kernel has 38%, and no function over 4.3%. The largest was a cache miss on each call's `on_resolution`, which is now prefetched.
+That function fell from 4.0% to 1.7%, and its caller rose from 1.8% to 3.0%.
+
 ## Work per poll
 
 | Event | Before | Now |
