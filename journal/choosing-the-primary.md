@@ -15,9 +15,9 @@ A primary cannot compare itself with a backup, because the load follows it. So e
 - **The successor must not have been stalled** for over a tenth of the last 2 s, by the gaps between its own turns.
 - **One attempt per minute.** If the slowness follows the primary, the successor stays. That is the existing rule for slow commits.
 
-Cut-off clients arrive in the same observation, every 50 ms while there are any. They count only if the primary's main port answers that backup within 50 ms, or an overloaded primary would look unreachable.
-The primary counts its active connections from the first such observation, extrapolates them to a second, and can so decide after 250 ms. In its first minute it stays while connections open at a rate that
-would admit the cut-off ones within a minute.
+Cut-off clients arrive in the same observation, every 50 ms while there are any. They count only if the primary's main port answers that backup with a delay of under 50 ms, or an overloaded primary would look unreachable.
+The primary counts its active connections from the first such observation, extrapolates them to a second, and can so decide after 250 ms. In its first minute it stays while 50 connections open per second,
+because the others may only be waiting for their handshakes.
 
 ## Measurements
 

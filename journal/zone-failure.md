@@ -63,8 +63,17 @@ so they measure the machine more than the protocol.
 
 **The limit** is etcd's election plus about 5 ms for the round trips. The last shard is 35 to 55 ms behind that. The last shards were those whose next copy of the swap was due latest.
 
-**The target is missed whenever etcd needs over 250 ms,** which no change of ours can shorten. Copies at an eighth of the age would save about 20 ms, and 140 ms at etcd's default timeout.
-They would also double the writes that etcd has to apply after its election, which with 400 shards already takes 130 to 200 ms. That was not tried.
+**The target is missed whenever etcd needs over 250 ms,** which no change of ours can shorten.
+
+Copies at an eighth of the swap's age, and at least 12 ms apart, were tried with 6 shards on 8 CPUs of a shared host (`bench/run zone/small`, six alternating runs each). That changes two constants of `HedgedHttpClient`.
+
+| Copies | From etcd's new leader to the last swap, ms | etcd's election, ms |
+|---|---|---|
+| A quarter of the age | 2, 4, 7, 17, 21, 41 | 100 to 254 |
+| An eighth | 2, 4, 6, 7, 9, 13 | 97 to 234 |
+
+That saves 8 ms on average, and 4 and 7 ms were left after the two longest elections even with a quarter. It doubles the writes that etcd applies after its election, which with 400 shards already takes 130 to 200 ms,
+and copies have made etcd collapse before. It was not measured at that size, and not adopted.
 `GapIsAtMost300MillisecondsIfTheStoreNeedsASecondElection` is the expected failure.
 
 ## Idle cost

@@ -15,7 +15,10 @@ constexpr Duration kMaxCutOffInterval = std::chrono::seconds(1);
 constexpr Duration kReconnectionTime = std::chrono::seconds(5);
 /// With 100,000 connections, some of them wait for this long.
 constexpr Duration kMaxReconnectionTime = std::chrono::seconds(60);
-constexpr Duration kWorkWindow = std::chrono::milliseconds(1500);
+/// Per second. A primary that cannot keep up with the handshakes opens far more.
+constexpr double kMinReconnectionRate = 50;
+/// It covers the pings of an observation, half of which take a second.
+constexpr Duration kWorkWindow = std::chrono::milliseconds(2500);
 constexpr Duration kHandoverRetryInterval = std::chrono::seconds(1);
 constexpr Duration kWarningInterval = std::chrono::minutes(1);
 
@@ -37,7 +40,8 @@ void HandoverPolicy::poll(TimePoint now, std::uint64_t open_count) {
     return entry.second.observation.epoch != epoch_ || now - entry.second.time > kObservationLifetime;
   });
   work_samples_.push_back({now, serving_.get_total_work_time()});
-  while (now - work_samples_.front().time > kWorkWindow) work_samples_.pop_front();
+  // A long operation leaves no sample, so the last one before the window stays.
+  while (work_samples_.size() > 1 && now - work_samples_[1].time > kWorkWindow) work_samples_.pop_front();
   check_cut_off_clients(now, open_count);
   check_slowness(now);
 }
@@ -54,15 +58,14 @@ void HandoverPolicy::check_cut_off_clients(TimePoint now, std::uint64_t open_cou
   if (duration < kMinCutOffInterval) return;
   const std::uint64_t cut_off_count = best->second.observation.cut_off_count;
   const std::uint64_t active_count = serving_.get_active_connection_count();
-  // Returns whether `count` in `duration` extrapolates to fewer than the cut-off clients in `period`.
-  const auto is_outnumbered = [&](std::uint64_t count, Duration period) {
-    return static_cast<double>(count) * (1.0 * period / duration) < static_cast<double>(cut_off_count);
+  const auto get_rate = [&](std::uint64_t count) {
+    return static_cast<double>(count) * (1.0 * kMaxCutOffInterval / duration);
   };
   const bool are_clients_reconnecting =
       now - epoch_start_time_ < kMaxReconnectionTime &&
-      !is_outnumbered(open_count - interval_->start_open_count, kMaxReconnectionTime);
-  const bool is_majority =
-      is_outnumbered(active_count, kMaxCutOffInterval) && cut_off_count > interval_->previous_active_count;
+      get_rate(open_count - interval_->start_open_count) >= kMinReconnectionRate;
+  const bool is_majority = get_rate(active_count) < static_cast<double>(cut_off_count) &&
+                           cut_off_count > interval_->previous_active_count;
   if (duration == kMaxCutOffInterval) {
     interval_ = {now, open_count, active_count};
     serving_.restart_active_connection_count();
@@ -84,7 +87,7 @@ void HandoverPolicy::check_slowness(TimePoint now) {
   const bool is_first_better = second.prefers_other_backup && !first.is_observer_slow;
   const bool is_second_better = first.prefers_other_backup && !second.is_observer_slow;
   const char* obstacle = nullptr;
-  if (work_samples_.back().total_work_time - work_samples_.front().total_work_time > kWorkWindow / 3) {
+  if (work_samples_.back().total_work_time - work_samples_.front().total_work_time > kWorkWindow / 5) {
     obstacle = "its operations cause that, and would follow it";
   } else if (consensus_.has_slow_predecessor()) {
     obstacle = "its predecessor was slow too";

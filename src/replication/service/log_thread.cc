@@ -239,7 +239,7 @@ TimePoint LogThread::advance_log(TimePoint now) {
     next_time = std::min(next_time, pipeline_.get_gather_time());
   }
   monitor_.poll(now);
-  observer_.poll(now);
+  next_time = std::min(next_time, observer_.poll(now));
   // This poll sends what the steps above have made due. It may also change the role or return the state.
   const bool was_state_lent = snapshots_.is_state_lent;
   next_time = std::min(next_time, consensus_->poll(now));
@@ -357,8 +357,10 @@ void LogThread::handle_consensus_request(ServerCall& call, const Buffer& request
 
 void LogThread::handle_report_request(ServerCall call) {
   if (has_failed()) return call.refuse(failure_);
-  if (const std::optional<PrimaryObservation> observation = decode_observation(call.request()))
+  if (const std::optional<PrimaryObservation> observation = decode_observation(call.request())) {
     handover_policy_.record_observation(*observation, endpoint_.get_time());
+    request_turn();
+  }
   monitor_.answer_request(call, shard_map_.count_cut_off_clients());
 }
 

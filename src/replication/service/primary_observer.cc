@@ -32,7 +32,7 @@ constexpr double kMinSlowShareRatio = 6;
 constexpr Duration kStallWindow = std::chrono::seconds(2);
 constexpr double kMaxStalledShare = 0.1;
 /// Half of the silence after which a client counts as cut off.
-constexpr Duration kMaxPromptRoundTrip = std::chrono::milliseconds(50);
+constexpr Duration kMaxPromptDelay = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -81,9 +81,17 @@ void PrimaryObserver::measure_own_stalls(TimePoint now) {
   stalled_share_ += ((gap > max_turn_gap_ ? 1 : 0) - stalled_share_) * weight;
 }
 
-void PrimaryObserver::poll(TimePoint now) {
+TimePoint PrimaryObserver::poll(TimePoint now) {
   measure_own_stalls(now);
-  if (now < next_step_time_) return;
+  if (now >= next_step_time_) run_step(now);
+  const bool is_measuring =
+      std::ranges::any_of(targets_, [](const auto& entry) { return entry.second.pings.size() > 1; });
+  const bool is_urgent =
+      consensus_.get_role() == ConsensusRole::kBackup && (is_measuring || has_cut_off_clients_);
+  return is_urgent ? next_step_time_ : next_step_time_ + kIdlePingInterval;
+}
+
+void PrimaryObserver::run_step(TimePoint now) {
   next_step_time_ = now + kStepInterval;
   const std::optional<Address> primary = consensus_.get_primary();
   if (consensus_.get_role() != ConsensusRole::kBackup || !primary || consensus_.get_record() == nullptr)
@@ -157,12 +165,18 @@ void PrimaryObserver::send_observation(const Address& primary, PrimaryObservatio
   if (now < next_observation_time_) return;
   next_observation_time_ = now + kObservationInterval;
   observation.cut_off_count = count_cut_off_clients_();
-  if (observation.cut_off_count == 0 && !observation.is_primary_slow) return;
+  has_cut_off_clients_ = observation.cut_off_count > 0;
+  if (!has_cut_off_clients_ && !observation.is_primary_slow) return;
   // This request takes the way of a client's. If it is late too, the primary is overloaded and not cut off.
-  if (now - prompt_time_ > 2 * kObservationInterval) observation.cut_off_count = 0;
+  const auto target = targets_.find(primary);
+  const bool has_round_trip = target != targets_.end() && target->second.min_round_trip != Duration::max();
+  const Duration max_round_trip =
+      kMaxPromptDelay + (has_round_trip ? target->second.min_round_trip : Duration{});
+  if (now - prompt_time_ > kObservationInterval + kStepInterval + max_round_trip)
+    observation.cut_off_count = 0;
   peers_.send_request(primary, Lane::kControl, kGetPeerReportMethod, encode_observation(observation),
-                      [this, now](const CallResult&) {
-                        if (clock_.get_time() - now <= kMaxPromptRoundTrip) prompt_time_ = now;
+                      [this, now, max_round_trip](const CallResult&) {
+                        if (clock_.get_time() - now <= max_round_trip) prompt_time_ = now;
                       });
 }
 

@@ -49,8 +49,8 @@ class PrimaryObserver {
 
   /// For a member that has stated in a PeerReport that it answers pings.
   void set_log_port(const Address& peer, const LogPort& log_port);
-  /// Call it on each turn.
-  void poll(TimePoint now);
+  /// Call it on each turn, and by the time that it returns.
+  TimePoint poll(TimePoint now);
 
  private:
   struct Ping {
@@ -73,6 +73,7 @@ class PrimaryObserver {
   /// `reference`, whatever also hit its simultaneous ping is the observer's own fault, and does not count.
   double get_slow_share(const Target& target, const Target* reference, std::size_t count,
                         TimePoint now) const;
+  void run_step(TimePoint now);
   void measure_own_stalls(TimePoint now);
   void send_ping(const Address& peer, Target& target, TimePoint now);
   /// Sends the pings that are due, and returns the delays.
@@ -97,6 +98,7 @@ class PrimaryObserver {
   TimePoint next_observation_time_;
   /// When the latest observation left that the primary's main port has answered promptly.
   TimePoint prompt_time_;
+  bool has_cut_off_clients_ = false;
 };
 
 }  // namespace crpc::replication::detail

@@ -50,6 +50,53 @@ TEST_F(PrimaryChoiceTest, PrimaryThatNoClientReachesHandsOverWithinTheDefaultTim
   EXPECT_EQ(count_failures(), 0U);
 }
 
+// See journal/bugs/handover-rules-with-fixed-limits.md for these four.
+TEST_F(PrimaryChoiceTest, UnreachablePrimaryHandsOverDespiteALongElectionTimeout) {
+  options.replica.election_timeout = 3s;
+  const std::vector<crpc::testing::Node*> nodes = start_two_clients(200);
+  set_primary_loss(nodes, 1);
+  simulation.run_for(2s);
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, UnreachablePrimaryHandsOverToADistantBackup) {
+  options.replica.election_timeout = 500ms;
+  simulation.set_default_link({.latency = 30ms});
+  start_shard();
+  start_commands(*client, 100);
+  simulation.run_for(2s);
+  set_primary_loss({client}, 1);
+  simulation.run_for(2s);
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, FewNewConnectionsDoNotKeepAPrimaryThatMostClientsCannotReach) {
+  start_shard();
+  std::vector<crpc::testing::Node*> nodes(12);
+  for (crpc::testing::Node*& node : nodes) start_commands(*(node = &simulation.add_client()), 20);
+  simulation.run_for(500ms);
+  set_primary_loss(nodes, 1);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(call_method(open_shard(simulation.add_client()), kAppendMethod), "");
+    simulation.run_for(200ms);
+  }
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, SingleLongQueryCausesNoHandover) {
+  start_shard();
+  Duration duration{};
+  get_state(0).query_hook = [&](Operation&) {
+    consume_log_thread_time(duration);
+    return true;
+  };
+  for (duration = 480ms; duration < 3s; duration += 400ms) {
+    EXPECT_EQ(describe_result(session.call_blocking(kListMethod, ByteView(), {.timeout = 5s})), "");
+    simulation.run_for(3s);
+  }
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
+}
+
 TEST_F(PrimaryChoiceTest, LossOnEveryLinkCausesNoHandover) {
   start_two_clients(200);
   simulation.set_default_link({.latency = kLatency, .faults = {.loss = 0.33}});
