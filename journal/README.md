@@ -9,7 +9,7 @@ a *life* is an incarnation, and the *hint* is the batch delay.
 | Subject | Entries |
 |---|---|
 | Protocol | [The handshake of protocol 3](handshake.md), [protocol 2](protocol-2.md), [the first core design](core-design.md), [held calls](held-calls.md), [datagrams per call](datagrams-per-call.md), [large messages](large-messages.md), [packet protection](packet-protection.md), [agreement on a shard's log](agreement-protocol.md), [the election timeout](adaptive-election-timeout.md), [choosing the primary](choosing-the-primary.md), [sharded sessions](sharded-sessions.md) |
-| Loss recovery and batching | [Tail recovery](tail-recovery.md), [copies and parity for fan-outs](fan-out-redundancy.md), [probe storms](probe-storms.md), [the batch delay](pacing-policy.md) |
+| Loss recovery and batching | [Tail recovery](tail-recovery.md), [copies and parity for fan-outs](fan-out-redundancy.md), [probe storms](probe-storms.md), [the batch delay](pacing-policy.md), [its limit](batch-delay-limit.md) |
 | Congestion and overload | [Ranked goals](ranked-control.md), [ablation](control-ablation.md), [pacing transfers](transfer-pacing.md), [their minimum share](transfer-time-share.md), [queues and longer paths](path-changes.md), [late outcomes](late-outcomes.md), [an incast of responses](incast-of-responses.md), [rate against latency](isolation-tuning.md), [isolation by cause](isolation-by-cause.md), [the pull limit](pull-limit.md), [one monitor for every queue](queue-monitor.md), [the deferred backlog](deferred-backlog.md), [short timeouts](short-timeouts.md), [grants for transfers](transfer-grants.md), [goodput under overload](overload-goodput.md), [the queue budget](queue-budget.md), [incast and deep buffers](incast-and-buffers.md), [the earlier controller](congestion-control.md), [overload](overload-model.md), [unread responses](expired-responses.md), [the memory rule](memory-rule.md), [the size of a response](response-size.md), [turns on the workers](worker-turns.md), [collapses after a stall](overload-collapses.md), [the earlier admission control](admission-control.md), [separate machines](fleet.md), [their figures with protocol 2](fleet-figures-of-protocol-2.md), [where the time goes on a fleet](where-the-time-goes.md), [a fleet with default options](fleet-with-default-options.md) |
 | Network paths | [One port for all threads](one-port.md), [path MTU discovery](path-mtu.md), [addresses that change](routes.md), [the right server](server-identity.md), [required service names](required-names.md), [redirects and retry budgets](redirects.md), [failing servers](failing-peers.md), [one probe backoff](probe-backoff.md), [late answers](late-answers.md), [balancing](balancing.md) |
 | Sockets | [System calls and socket options](socket-api.md), [kernel errors and limits](udp-transport.md), [gateways, sandboxes, the MTU cache and DSCP](production-networks.md) |

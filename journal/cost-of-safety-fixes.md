@@ -21,6 +21,22 @@ A third series was discarded, because its vCPUs waited for the host for 36 to 16
 
 The short loss, isolation, incast, overload and recovery benchmarks were not repeated. The tests in virtual time that cover them pass.
 
+## The regressions, measured again
+
+Variants took turns of 100 ms within a run, at 1.2M and 4M calls/s with data directories on ext4 without a journal. Cells are the p50 in ms.
+
+| The next marker is created | 1.2M | 1.2M | 4M |
+|---|---|---|---|
+| After the sync, as above | 3.07 | 2.98 | 4.99 |
+| **Between the start of the writeback and the sync** | 2.81 | 2.92 | 4.60 |
+| On a third thread | 2.84 | | 5.30 |
+| Never, as a bound | 2.68 | 2.68 | 4.64 |
+
+So the marker costs 7 to 13%, not a third, and the overlap wins back 2 to 8%. It applies to groups of several operations, because an idle lane has time after its sync. The rename still precedes each write, so the same copies are detected.
+Part of the cost is ext4's search for an inode that was not freed recently. Omitting the `commit` file changed nothing: 2.00 against 2.02 ms on another host.
+
+The other two differences did not repeat in five alternating pairs with 363c3cb2. An idle call took 88 (92) us against 86 (96), and the p99 in memory was 2.56 (3.34) ms against 2.33 (3.44).
+
 ## Checks
 
 - A million fresh seeds of `crpc-simulate-consensus`, from 700,000,000, pass at fa153025. They had 6.7M takeovers and 347,604 recoveries.

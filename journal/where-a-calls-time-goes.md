@@ -115,11 +115,40 @@ Four more variants took turns of 50 ms, in one run each. None changed p50 by ove
 of p99: looking at four threads per round for work to steal; stealing after 300 us instead of 50; reading at most five batches
 at once; and prefetching a connection's queue of acks and its keys.
 
+## A third attempt
+
+The same kind of host. **[The limit of the batch delay](batch-delay-limit.md) caused the episodes above,** and raising it was the only clear gain. The other variants took turns of 100 to 250 ms within runs of 16 to 24 s, which resolves about 2%.
+Cells are the change of a typical window's p99, one for each run. None was kept.
+
+| Variant | Change of p99 |
+|---|---|
+| Probe after a quarter of a round trip if a GSO batch has arrived in part, or after an eighth for a reply | -3%, -2%, +11%, 0% |
+| Prefetch a connection's keys, ack queue and binding, also for a lone batch | -5%, 0%, +2%, -1% |
+| Plain stores for retained answers | +1%, +2% |
+| A queue target of a twentieth of the batch delay; a fifth | -2%, -3%, 0%; +18% |
+| The batch delay counts from the previous batch, so that arrivals are periodic | +10%, +6% |
+| A quarter of the gain; a PTO with two deviations and no margin; stealing after 10 us | -1%; +3%; -2% |
+| An entry every 25 us; every 120 us | -1%, 0%; +2% |
+
+**Freeing the sender thread gains nothing.** With 11 endpoint threads and a thirteenth thread that may send, against sending all entries from it:
+
+| The log thread sends | Change of p99 |
+|---|---|
+| To both backups | +45%, +11% |
+| To one | -8%, +2% |
+| To both, but to the second in messages of 32 KB | +155%, +24% |
+| Only the first copy; the second leaves from the sender in messages of 32 KB | +12%, +8% |
+
+The second copy is a hedge against losses and stalls, so it cannot wait. The second row suggested sending it from the endpoint threads, without a sender thread. In four rounds of whole runs, the median window then had 2.36 to 2.69 ms on four such threads,
+against 2.21 to 2.51 ms with the sender. On one such thread, the p99 of each run exceeded 15 ms.
+
+**Bounds.** In one run, p99 was about 2.4 ms, 2.29 without loss, 2.13 without the chunks, and 1.90 without both. The endpoint threads spend 45% in the kernel, 16% in the cipher, and about 12% on holding and resuming calls. No instruction of the library has over 1.1%.
+
 ## What stands in the way
 
 1. **Two of twelve threads serve the log.** Calls take 6 to 7 of the 10 that remain, whatever the batch size, so the batch
    delay is inversely proportional to a small remainder. Holding and resuming calls take 0.7 to 1 core of that.
 2. **The kernel** has 48% of the endpoint threads, and [no socket option](one-kernel-socket.md) lowers that by more than 4%.
 3. **The cipher** takes 2 cores. These processors have 256-bit VAES, which intel-ipsec-mb 1.3 uses only with AVX-512.
-   A library that uses it might free one core. That was not tested.
+   Version 2.0 is hardly faster on them: 348 ns against 361 for 1,440 bytes. Its SSE and AVX variants take as long, and conda-forge has no intel-ipsec-mb, AWS-LC or BoringSSL.
 4. No function of the library has over about 4%, and no instruction over 2%.

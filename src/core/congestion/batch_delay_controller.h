@@ -112,9 +112,9 @@ class BatchDelayController {
   static constexpr std::int64_t kTargetDivisor = 10;
   static constexpr Duration kMaxError = std::chrono::microseconds(100);
   static constexpr std::int64_t kGainDivisor = 64;
-  /// About four times the cost of one exchange. Beyond that, fewer datagrams would not shorten the
-  /// queue: its cause is handler time or bulk data.
-  static constexpr Duration kMaxDelayPerConnection = std::chrono::microseconds(28);
+  /// About seven times the cost of one exchange. Beyond that, fewer datagrams would not shorten the
+  /// queue: its cause is handler time or bulk data (journal/batch-delay-limit.md).
+  static constexpr Duration kMaxDelayPerConnection = std::chrono::microseconds(56);
   static constexpr Duration kMergeInterval = std::chrono::microseconds(500);
 
   std::int64_t count_others(const ActivityCounter& counter) const {

@@ -64,6 +64,13 @@ TEST(BatchDelayTest, BacklogOfAPauseEndsWithinOneInterval) {
   EXPECT_LT(model.serve_rounds(100, 10us), 150us);
 }
 
+TEST(BatchDelayTest, QueueStaysShortWhileTheServerRunsAtHalfItsSpeed) {
+  PacedServerModel model(40);
+  model.serve_rounds(300, 22us);
+  model.serve_rounds(30, 44us);
+  EXPECT_LT(model.serve_rounds(10, 44us), 8 * 44us);
+}
+
 TEST(BatchDelayTest, OneClientIsNeverDelayed) {
   PacedServerModel model(1);
   EXPECT_GT(model.serve_rounds(100, 1ms), 1ms);
