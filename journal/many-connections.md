@@ -93,4 +93,4 @@ Alternating runs of the build before these changes and of the last one, in the s
    That is the difference between 110 ms without loss and 142 to 252 ms with it.
 
 The remedy for both is to send the calls on the connection that a client already has to the backup, or to resume with a ticket and without X25519. The first needs connections that can move between peers in the core,
-and the second a new handshake. Neither was built. `LastOfManyConnectionsHasAGapOfAtMost100Milliseconds` is the expected failure.
+and the second a new handshake. [The second was built later](resumption.md).

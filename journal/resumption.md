@@ -49,6 +49,22 @@ The slowest clients' datagrams showed two further causes. Both fixes were measur
 
 On 4 of 32 seeds a gap of 100 to 300 ms remained, in which a rare caller had lost a call and its first probe long after the takeover. Its second probe is now never skipped either.
 
+## Real sockets
+
+`bench/run connections` on an idle AMD EPYC with 32 vCPUs, in three alternating runs of f9c9dc78 and 6d484669. The latter also has the changes of watches, probes and elections.
+
+| Connections | Measure | Before | After | Target |
+|---|---|---|---|---|
+| 600 | All calls served, ms | 154, 160, 219 | 110, 142, 102 | 100 |
+| 10,000 | The same | 837, 656, 837 | 472, 602, 555 | 250 |
+| 100,000 | The last failure or call of over 500 ms, s | 8.2, 8.8, 9.2 | 3.1, 7.7, 3.7 | No failure after 1.5 |
+| 100,000 | Failed calls | 21%, 21%, 23% | 2.0%, 1.6%, 1.1% | |
+| 100,000 | Time to connect, s | 7.2, 6.3, and one run did not connect all | 1.6, 1.6, 1.7 | |
+
+**All three targets are missed.** With 600 connections, the first success alone takes 77 to 86 ms, and losses take the rest. In a profile of an earlier build with 7,500 connections per client thread, those threads were
+saturated while the new primary had under a third of that time. No function took over 5%, and libcrypto took 8%. The run with 7.7 s, and the 10,000 connections on this machine, were not traced.
+`ManyConnectionsToASlowHostHaveAGapOfAtMost100Milliseconds` is the expected failure.
+
 ## What failed
 
 **Opening a connection with its first packet** saves the empty packet that confirms it, and a round trip. The commit "Try to open a shard's connection with its first packet" has it.
