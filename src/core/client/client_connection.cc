@@ -52,6 +52,13 @@ void close_abandoned_connection(Peer& peer, const Route& route, std::uint64_t in
   if (connection && connection->get_incarnation() == incarnation) connection->send_close(route, now);
 }
 
+/// Returns the timeout of the next call of `peer`, or Duration::max() if none is ready.
+Duration get_ready_call_timeout(Peer& peer) {
+  if (peer.ready_sessions.empty()) return Duration::max();
+  const Call& call = *peer.ready_sessions.front().get_ready_call();
+  return call.deadline - call.submit_time;
+}
+
 }  // namespace
 
 ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQueues& queues, Peer& peer)
@@ -357,11 +364,18 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
 void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (state_ == State::kClosed) return;
   if (!link_ && is_close_due(peer_)) peer_.abandoned_connection->send_close(get_route(), now);
-  if (!link_)
+  if (!link_) {
+    if (receive_horizon >= handshake_.get_hello_time())
+      handshake_.defer_hello(get_ready_call_timeout(peer_), receive_horizon, now);
     return is_parallel() ? run_parallel_handshake(receive_horizon, now) : run_handshake(receive_horizon, now);
+  }
   if (is_parallel() && take_parallel_retirement(*this, now)) start_retirement();
   const std::uint64_t callback_count = context_.callback_count;
   link_->run_timers(receive_horizon, now);
+  if (receive_horizon >= link_->recovery.get_probe_time())
+    liveness_.defer_probe(link_->channel.address,
+                          get_min_deadline() != TimePoint::max() || has_waiting_call(),
+                          get_ready_call_timeout(peer_), receive_horizon, now);
   if (link_->exchange.is_stalled()) {
     abort_connection(
         make_give_up_error(
@@ -416,6 +430,13 @@ std::size_t ClientConnection::compute_pull_charge() const {
 
 // Silence, and the end of the connection.
 
+bool ClientConnection::has_waiting_call() const {
+  // A resolver holds calls back until its own, which have no deadline, have opened the connection.
+  return link_->exchange.get_unsent_count() > 0 || link_->exchange.is_admission_paused() ||
+         (takes_new_calls() &&
+          (peer_.queued_count > 0 || peer_.health.get_demand_time() > link_->recovery.get_last_send_time()));
+}
+
 void ClientConnection::handle_probe_timeout(TimePoint now) {
   const bool is_close_timed_out = state_ == State::kClosing && liveness_.is_close_timed_out();
   if (const std::optional<CallError> error = liveness_.find_failure(); error || is_close_timed_out) {
@@ -432,12 +453,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
       error && link_->exchange.is_blocking_session())
     return close_immediately(*error, false, now);
   if (liveness_.is_suspect()) link_->exchange.get_transfers().yield_response_memory();
-  // A resolver holds calls back until its own, which have no deadline, have opened the connection.
-  const bool has_waiting_call =
-      link_->exchange.get_unsent_count() > 0 || link_->exchange.is_admission_paused() ||
-      (takes_new_calls() &&
-       (peer_.queued_count > 0 || peer_.health.get_demand_time() > link_->recovery.get_last_send_time()));
-  if (state_ == State::kEstablished && !has_waiting_call &&
+  if (state_ == State::kEstablished && !has_waiting_call() &&
       liveness_.can_skip_probe(get_call_count(), get_min_deadline() != TimePoint::max(), now)) {
     // The server may be back by the next call, which therefore waits for a probe.
     if (peer_.connection == this) peer_.health.mark_up();

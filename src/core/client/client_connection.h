@@ -191,6 +191,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   TimePoint get_keepalive_time(TimePoint now) const;
   void handle_retirement_notice(TimePoint now);
   void report_route_progress();
+  /// True if a call waits for its first transmission on this connection.
+  bool has_waiting_call() const;
   void handle_probe_timeout(TimePoint now);
   /// Moves a silent connection to another route to its server, or leaves new calls to another connection.
   void handle_silence(TimePoint now);

@@ -172,8 +172,6 @@ void ConnectionLink::run_timers(TimePoint receive_horizon, TimePoint now) {
   }
   if (receive_horizon >= recovery.get_loss_time()) detect_losses(receive_horizon);
   exchange.run_timers(receive_horizon, recovery.get_probe_timeout());
-  if (receive_horizon >= recovery.get_probe_time())
-    liveness_.defer_probe(channel.address, receive_horizon, now);
 }
 
 TimePoint ConnectionLink::get_next_timeout(bool is_validated, TimePoint now) const {

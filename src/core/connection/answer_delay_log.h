@@ -15,6 +15,8 @@ class AnswerDelayLog {
  public:
   /// A shorter delay is not late. The PTO covers it.
   static constexpr Duration kMinDelay = std::chrono::milliseconds(4);
+  /// A deferred probe or HELLO checks this often whether it must still wait.
+  static constexpr Duration kRecheckInterval = std::chrono::milliseconds(32);
 
   struct Delay {
     /// Returns how long the latest of `unanswered_count` datagrams waits for its answer. The queue may have

@@ -111,15 +111,28 @@ void Handshake::schedule_next_hello(Duration min_backoff, TimePoint now) {
   backoff_ = unanswered_count_ == 0 ? std::clamp(2 * context_.answer_delays.get_handshake_delay(),
                                                  kFirstHelloInterval, ProbeBackoff::kMaxInterval)
                                     : std::min(backoff_ * backoff_factor_, ProbeBackoff::kMaxInterval);
-  const Duration deferral =
-      context_.answer_delays.find_delay(route_.address, now).compute_deferral(unanswered_count_ + 1);
-  const Duration interval =
-      std::max({min_backoff, backoff_, deferral, is_postponed() ? retry_delay_ : Duration::zero(),
-                kFirstHelloInterval * (1 << min_backoff_exponent_)});
-  const auto jitter = std::to_integer<int>(id_.client_nonce[unanswered_count_++ % id_.client_nonce.size()]);
+  const Duration interval = std::max({min_backoff, backoff_, is_postponed() ? retry_delay_ : Duration::zero(),
+                                      kFirstHelloInterval * (1 << min_backoff_exponent_)});
+  ++unanswered_count_;
   last_hello_time_ = now;
-  hello_time_ = now + interval + interval * jitter / 512;
+  hello_time_ = now + add_jitter(interval);
   silence_duration_ += hello_time_ - now;
+}
+
+Duration Handshake::add_jitter(Duration interval) const {
+  const std::byte jitter = id_.client_nonce[(unanswered_count_ - 1) % id_.client_nonce.size()];
+  return interval + interval * std::to_integer<int>(jitter) / 512;
+}
+
+void Handshake::defer_hello(Duration call_timeout, TimePoint receive_horizon, TimePoint now) {
+  if (!has_unanswered_hello()) return;
+  const Duration deferral =
+      context_.answer_delays.find_delay(route_.address, now).compute_deferral(unanswered_count_);
+  // The cause of the delay may have ended, so the call must survive two lost HELLOs.
+  const TimePoint end_time = last_hello_time_ + add_jitter(std::min(deferral, call_timeout / 4));
+  if (end_time <= receive_horizon) return;
+  const TimePoint time = std::min(end_time, now + AnswerDelayLog::kRecheckInterval);
+  silence_duration_ += time - std::exchange(hello_time_, time);
 }
 
 void Handshake::record_answer_delay(std::uint32_t timestamp_us, TimePoint arrival_time) {

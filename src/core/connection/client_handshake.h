@@ -57,6 +57,9 @@ class Handshake {
 
   /// `purpose` is kConnect or kInspect. The next HELLO is due after at least `min_backoff`.
   void send_hello(HelloPurpose purpose, std::string_view service_name, Duration min_backoff, TimePoint now);
+  /// The next HELLO is due. Moves it past `receive_horizon` if the answer to the latest may just be late.
+  /// `call_timeout` is that of a call that waits for the connection.
+  void defer_hello(Duration call_timeout, TimePoint receive_horizon, TimePoint now);
   /// Records the delay of an authentic answer to this attempt, which echoes `timestamp_us`.
   void record_answer_delay(std::uint32_t timestamp_us, TimePoint arrival_time);
   /// Returns the key of the next HELLO.
@@ -115,6 +118,8 @@ class Handshake {
   /// The server has no time for this key exchange now.
   void postpone_hello(TimePoint retry_time);
   void schedule_next_hello(Duration min_backoff, TimePoint now);
+  /// Returns 1 to 1.5 times `interval`. The factor changes with each unanswered HELLO.
+  Duration add_jitter(Duration interval) const;
   CallError explain_key_rejection() const;
 
   CoreContext& context_;

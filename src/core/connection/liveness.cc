@@ -86,17 +86,24 @@ TimePoint Liveness::get_keepalive_time(bool is_retiring, bool has_unanswered_req
   return recovery_->get_acked_send_time() + std::min(validity_period_ / 2, max_interval);
 }
 
-void Liveness::defer_probe(const Address& server, TimePoint receive_horizon, TimePoint now) {
+void Liveness::defer_probe(const Address& server, bool has_live_call, Duration ready_call_timeout,
+                           TimePoint receive_horizon, TimePoint now) {
   const AnswerDelayLog::Delay delay = context_.answer_delays.find_delay(server, now);
   is_server_late_ = delay.duration > Duration::zero();
-  Duration deferral = delay.compute_deferral(recovery_->get_probe_count() + 1);
-  // A call must survive its losses after a single stall, and after a link's queue has ended at once.
-  deferral = std::min(deferral, std::max(recovery_->get_max_wait(),
-                                         delay.is_lasting ? 2 * delay.server_duration : Duration::zero()));
-  if (deferral == Duration::zero() || recovery_->get_last_send_time() == TimePoint::max()) return;
+  if (!is_server_late_ || recovery_->get_last_send_time() == TimePoint::max()) return;
+  // The cause of the delay may have ended, so a call must survive two losses: the probes leave after at most
+  // half and three quarters of its timeout. Only a lasting queue in the server justifies the half.
+  const Duration max_wait = std::min(recovery_->get_max_wait(), ready_call_timeout / 4);
+  Duration max_deferral = delay.is_lasting ? 2 * delay.server_duration : Duration::zero();
+  if (has_live_call && max_deferral > max_wait)
+    max_deferral = std::min(max_deferral, recovery_->get_probe_count() == 0 ? 2 * max_wait : max_wait);
+  // Further packets do not postpone the probe, or a steady caller would never find the server silent.
   const TimePoint time =
-      recovery_->get_last_send_time() + std::min(deferral, validity_period_ / kProbesPerValidityPeriod);
-  if (time > receive_horizon) recovery_->defer_probe(time);
+      std::min(recovery_->get_last_send_time(), recovery_->get_timer_start_time()) +
+      std::min({delay.compute_deferral(recovery_->get_probe_count() + 1), std::max(max_deferral, max_wait),
+                validity_period_ / kProbesPerValidityPeriod});
+  // A new call, or a prompt answer on another connection, may end the deferral before `time`.
+  if (time > receive_horizon) recovery_->defer_probe(std::min(time, now + AnswerDelayLog::kRecheckInterval));
 }
 
 // A server can hold far more sparse connections than it could answer every few milliseconds. Such a

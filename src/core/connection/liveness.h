@@ -102,8 +102,10 @@ class Liveness {
   bool is_notice_answer_due() const { return is_notice_answer_due_; }
   void record_keepalive() { notice_answer_count_ += std::exchange(is_notice_answer_due_, false) ? 1 : 0; }
   /// The probe timeout has expired. Moves it past `receive_horizon` if the answer of `server` may just be
-  /// late.
-  void defer_probe(const Address& server, TimePoint receive_horizon, TimePoint now);
+  /// late. `has_live_call` includes the calls that wait for the connection, of which the next has
+  /// `ready_call_timeout`.
+  void defer_probe(const Address& server, bool has_live_call, Duration ready_call_timeout,
+                   TimePoint receive_horizon, TimePoint now);
   /// The probe timeout has expired, and the server has `call_count` calls of the connection. Returns true if
   /// a sparse connection may omit this probe, provided that no other call waits.
   bool can_skip_probe(std::size_t call_count, bool has_live_call, TimePoint now) const;

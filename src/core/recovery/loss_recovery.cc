@@ -34,6 +34,7 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
   if (probe_time_ != TimePoint::max()) return;
+  timer_start_time_ = now;
   // If the path drops every large packet, only the probes keep the connection alive.
   const Duration gap = flows_[traffic_class].get_pacer().compute_ack_gap(cost_bytes) / kAckGapDivisor;
   probe_time_ =
@@ -68,6 +69,7 @@ void LossRecovery::schedule_probe(TimePoint now, Duration backoff, Duration max_
   const Duration interval =
       std::min(std::max(get_probe_interval(), flows_[TrafficClass::kSmall].get_pacer().add_jitter(backoff)),
                max_interval);
+  timer_start_time_ = now;
   probe_time_ = now + interval;
   silence_duration_ += interval;
 }
@@ -91,6 +93,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
     // The server is alive, and its ack follows the held calls.
     probe_count_ = 0;
     silence_duration_ = {};
+    timer_start_time_ = arrival_time;
     probe_time_ = arrival_time + std::max(get_first_probe_interval(), hold_duration);
   }
   if (acked < largest_acked_) {
@@ -141,6 +144,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
       record_rtt_sample(packet, ack, hold_duration, arrival_time, now);
   }
   const bool has_unacked_packets = acked < last_awaited_packet_number_;
+  timer_start_time_ = arrival_time;
   probe_time_ = has_unacked_packets ? arrival_time + get_first_probe_interval() : TimePoint::max();
 }
 

@@ -102,6 +102,8 @@ class LossRecovery {
     return packets_.empty() ? TimePoint::max() : packets_.back().send_time;
   }
   TimePoint get_probe_time() const { return probe_time_; }
+  /// Returns when the current probe timeout began. Neither a further packet nor defer_probe changes it.
+  TimePoint get_timer_start_time() const { return timer_start_time_; }
   /// Returns the number of probes since the last ack of a new packet.
   std::uint32_t get_probe_count() const { return probe_count_; }
   /// While this is true, new calls stay queued, where they remain safe to issue again.
@@ -217,6 +219,7 @@ class LossRecovery {
   /// By TrafficClass.
   std::array<Duration, 2> max_waits_{Duration::max(), Duration::max()};
   TimePoint acked_send_time_;
+  TimePoint timer_start_time_;
   TimePoint probe_time_ = TimePoint::max();
   std::uint32_t probe_count_ = 0;
   Duration silence_duration_{};

@@ -1,0 +1,21 @@
+# After late answers, one lost datagram fails a call
+
+**Found by** a model tester, with the script `lost-request-after-late-answers`. It was a regression of the [backoff behind late answers](../late-answers.md), and never released.
+
+**How it showed.** A server answered six calls 600 ms late, and was then idle. The next call had a timeout of 1 s, lost its datagram, and ended as `timeout` and `unknown` in 3 of 3 runs.
+On a shard, a command with a timeout of 100 ms failed in the same way, 1.5 s after the last of six pauses of its primary.
+
+**Cause.** After consecutive late answers, a probe waited for twice the server's delay, whatever the call's timeout. Only an answer shows that the delay has ended, and the probe is what draws that answer.
+Reading the code showed three related mistakes:
+
+- A HELLO waited in the same way, for up to 3 s.
+- The wait counted from the latest packet, so each further call postponed the probe, and with it the detection of a dead server.
+- A wait that had begun did not end at a prompt answer on another connection, or for a new call.
+
+**Fix.** While a connection has a call, its first probe waits for at most half of that call's timeout, and each further one for a quarter. A HELLO waits for a quarter, plus jitter.
+The wait counts from the start of the probe timeout, and is checked every 32 ms. A connection without a call still waits for up to 2 s. The script's calls now succeed in 500 ms, and in 50 ms on the shard.
+
+**Cost.** If a server's queue exceeds half of the timeout, each call draws up to two probes before it expires. `NearlySaturatedServerRecoversFromAPause`, `SlowReplicasRecoverFromAHandover` and
+`ThousandClientsConnectAndOutlastAPause` pass with unchanged limits.
+
+**Tests.** `LateAnswerTest.*`.
