@@ -38,7 +38,7 @@ The simulator's check `rejected-entry` compares each such statement with what la
 at the cost of a second sync, but not remove it. So the tool has no default any more: it prints both values, and its JSON has no `accept_loss_after`.
 
 The check also found a backup that stopped with such an entry, and was replaced by a process without it, in 2 of about 300,000 seeds. So a change of members now waits for the primary's whole log as of its first attempt, which replaces the wait for the adopted log
-(`ReplacementWaitsForAnUncommittedEntryThatTheOldMemberHas`).
+(`ReplacementWaitsForAnUncommittedEntryThatTheOldMemberHas`). Seed 55041165 was a third case: it fails with only that wait reverted.
 
 One exception is left. The primary loses an unsynced entry, the shard makes a cold start with an older copy of the backup's directory, and a later recovery uses the original. It then executes that entry. The simulator skips the check at such a restore.
 

@@ -146,7 +146,17 @@ void ShardLocator::end_stall(Listener& listener) {
   if (!crpc::detail::is_linked<StallTag>(listener)) return;
   crpc::detail::unlink_element<StallTag>(listener);
   if (stalled_listeners_.empty() && timer_ && timer_->first != TimePoint{}) cancel_step();
+  const auto has_cut_off_watch = [](const auto& entry) { return entry.second.cut_off_watch_id.has_value(); };
+  if (stalled_listeners_.empty() && std::ranges::any_of(replicas_, has_cut_off_watch))
+    schedule_step(TimePoint{});
   update_watch_share();
+}
+
+void ShardLocator::cancel_stale_watches() {
+  for (auto& [address, replica] : replicas_) {
+    if (replica.cut_off_watch_id && std::ranges::none_of(stalled_listeners_, &Listener::is_cut_off))
+      replica.session.cancel(*std::exchange(replica.cut_off_watch_id, std::nullopt));
+  }
 }
 
 void ShardLocator::update_watch_share() {
@@ -171,6 +181,7 @@ void ShardLocator::run_step() {
   update_watch_share();
   const TimePoint now = loop_.get_time();
   try {
+    cancel_stale_watches();
     close_silent_connections(now);
     if (!stalled_listeners_.empty()) schedule_step(watch_shard(now));
   } catch (const std::bad_alloc&) {
@@ -268,8 +279,9 @@ void ShardLocator::ask_replica(const Address& address, Duration max_wait) {
   Replica* const replica = find_replica(address);
   const TimePoint now = loop_.get_time();
   if (replica == nullptr || now < replica->request_time) return;
-  const auto silent_count =
-      static_cast<std::uint32_t>(std::ranges::count_if(stalled_listeners_, &Listener::is_cut_off));
+  // A request to an unreachable replica arrives once the network has healed, perhaps for the primary too.
+  const auto silent_count = static_cast<std::uint32_t>(
+      replica->is_reachable ? std::ranges::count_if(stalled_listeners_, &Listener::is_cut_off) : 0);
   const ShardMapRequest request{
       .service = directory_->service,
       .shard_index = shard_index_,
@@ -280,21 +292,25 @@ void ShardLocator::ask_replica(const Address& address, Duration max_wait) {
       .silent_connection_count = silent_count};
   const auto handle_result = [address, now, max_wait, known_epoch = location_->epoch](
                                  ShardLocator& self, const CallResult& result) {
-    self.handle_response(address, result, true);
+    const bool is_cancelled = result.status == Status::kCancelled;
+    if (!is_cancelled) self.handle_response(address, result, true);
     if (const auto entry = self.replicas_.find(address); entry != self.replicas_.end()) {
       // A watch that has lasted its whole wait is renewed at once.
       const Duration interval = result.is_ok() && max_wait > Duration::zero()
                                     ? max_wait
                                     : self.get_budget().scale_request_interval(
                                           result.is_ok() ? kWatchDuration : kFailedWatchBackoff);
-      entry->second.request_time = self.location_->epoch != known_epoch ? now : now + interval;
+      entry->second.request_time =
+          is_cancelled || self.location_->epoch != known_epoch ? now : now + interval;
+      entry->second.cut_off_watch_id.reset();
     }
     self.update_watch_share();
     if (!self.stalled_listeners_.empty()) self.schedule_step(TimePoint{});
   };
   replica->request_time = TimePoint::max();
   try {
-    send_request(replica->session, request, /*wait_for_ready=*/true, handle_result);
+    const CallId id = send_request(replica->session, request, /*wait_for_ready=*/true, handle_result);
+    if (silent_count > 0 && max_wait > kWatchDuration) replica->cut_off_watch_id = id;
   } catch (const std::bad_alloc&) {
     replica->request_time = now;
     throw;
@@ -325,16 +341,16 @@ void ShardLocator::ask_other_replicas() {
   }
 }
 
-void ShardLocator::send_request(const Session& session, const ShardMapRequest& request, bool wait_for_ready,
-                                std::function<void(ShardLocator&, const CallResult&)> handler) {
-  session.call(kGetShardMapMethod, encode_client_message(request),
-               {.timeout = std::chrono::milliseconds(request.max_wait_ms) + kRequestTimeout,
-                .priority = Priority::kHigh,
-                .wait_for_ready = wait_for_ready},
-               [weak_self = weak_from_this(), handler = std::move(handler)](const CallResult& result) {
-                 const auto self = weak_self.lock();
-                 if (self && result.status != Status::kClosed) handler(*self, result);
-               });
+CallId ShardLocator::send_request(const Session& session, const ShardMapRequest& request, bool wait_for_ready,
+                                  std::function<void(ShardLocator&, const CallResult&)> handler) {
+  return session.call(kGetShardMapMethod, encode_client_message(request),
+                      {.timeout = std::chrono::milliseconds(request.max_wait_ms) + kRequestTimeout,
+                       .priority = Priority::kHigh,
+                       .wait_for_ready = wait_for_ready},
+                      [weak_self = weak_from_this(), handler = std::move(handler)](const CallResult& result) {
+                        const auto self = weak_self.lock();
+                        if (self && result.status != Status::kClosed) handler(*self, result);
+                      });
 }
 
 void ShardLocator::handle_response(const Address& address, const CallResult& result, bool is_watch) {
@@ -344,8 +360,10 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
                    fmt::format("no seed has stated the replicas of {}; {}: {}",
                                directory_->make_service_name(shard_index_), address.to_string(), cause));
   };
+  const auto entry = replicas_.find(address);
+  if (entry != replicas_.end()) entry->second.is_reachable = result.is_ok();
   if (!result.is_ok()) {
-    if (const auto entry = replicas_.find(address); entry != replicas_.end() && entry->second.session) {
+    if (entry != replicas_.end() && entry->second.session) {
       entry->second.has_failed = true;
       schedule_step(TimePoint{});
     }
@@ -397,6 +415,8 @@ void ShardLocator::apply_location(const ShardLocation& location) {
   location_ = location;
   hasten_refresh(kReconnectDelay);
   if (!has_new_primary) return;
+  // The replicas answer the watches of an earlier epoch by themselves.
+  for (auto& entry : replicas_) entry.second.cut_off_watch_id.reset();
   for (Listener& listener : listeners_) listener.handle_new_primary();
 }
 

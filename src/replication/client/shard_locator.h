@@ -100,6 +100,10 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
     TimePoint request_time;
     /// A request has failed since the latest step.
     bool has_failed = false;
+    /// False from the failure of a request until the next response.
+    bool is_reachable = true;
+    /// The outstanding watch, if it reports cut-off listeners for longer than a primary tolerates them.
+    std::optional<CallId> cut_off_watch_id;
   };
 
   ClusterView& get_cluster() const { return *directory_->cluster; }
@@ -114,6 +118,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   /// Requires a stalled listener. Returns when it is next due.
   TimePoint watch_shard(TimePoint now);
   void update_watch_share();
+  /// Cancels each `cut_off_watch_id` if no listener is cut off any more.
+  void cancel_stale_watches();
   /// Makes the next refresh due after a random time of up to `max_delay`, or earlier.
   void hasten_refresh(Duration max_delay);
   /// If `needs_location`, a failure makes it ask the primary.
@@ -122,8 +128,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   void close_silent_connections(TimePoint now);
   void ask_other_replicas();
   void ask_replica(const Address& address, Duration max_wait);
-  void send_request(const Session& session, const ShardMapRequest& request, bool wait_for_ready,
-                    std::function<void(ShardLocator&, const CallResult&)> handler);
+  CallId send_request(const Session& session, const ShardMapRequest& request, bool wait_for_ready,
+                      std::function<void(ShardLocator&, const CallResult&)> handler);
   void handle_response(const Address& address, const CallResult& result, bool is_watch);
   /// Tells the stalled listeners, and with `requires_silence` only those whose primary is silent.
   void report_refusal(Status status, const std::string& reason, bool requires_silence = false);

@@ -237,5 +237,49 @@ TEST_F(WatchTest, TakeoverOnASlowPathNeedsOneWatchAndNoDatagramForTheRelease) {
   EXPECT_EQ(count_submitted_calls() - earlier_count, 6U);
 }
 
+// The dead shards make each watch of shard 0 last 512 ms, which is longer than a primary tolerates cut-off
+// clients. See journal/bugs/stale-watches-cause-handovers.md.
+class LongWatchTest : public WatchTest {
+ protected:
+  static constexpr std::uint32_t kShardCount = 64;
+
+  LongWatchTest() {
+    start_cluster({.replica = {.election_timeout = 500ms}, .shard_count = kShardCount});
+    const ShardedSession shards = open_session();
+    session_ = shards.get_shard(0);
+    expect_success(submit_command(session_));
+    for (std::uint32_t shard_index = 1; shard_index < kShardCount; ++shard_index) {
+      for (std::size_t index = 0; index < kReplicaCount; ++index)
+        get_machines().get_machine(shard_index, index).get_node().crash();
+      submit_command(dead_sessions_.emplace_back(shards.get_shard(shard_index)), {.timeout = 60s});
+    }
+    connect_backups(session_);
+  }
+
+  /// Makes a call while the client cannot reach `nodes` for `duration`. Returns true if that moves the
+  /// primary.
+  bool causes_handover(const std::vector<Node*>& nodes, Duration duration) {
+    const Node* const primary = &get_primary();
+    for (Node* node : nodes) simulation_.partition_nodes(client_, *node);
+    const TrackedCall& call = submit_command(session_, {.timeout = 10s});
+    simulation_.run_for(duration);
+    simulation_.heal_partitions();
+    expect_success(call);
+    simulation_.run_for(600ms);
+    return &get_primary() != primary;
+  }
+
+  Session session_;
+  std::vector<Session> dead_sessions_;
+};
+
+TEST_F(LongWatchTest, OnlyALastingLossOfThePrimaryAloneCausesAHandover) {
+  for (const Duration duration : {1s, 3s, 5s})
+    EXPECT_FALSE(causes_handover(list_replicas(), duration)) << duration / 1ms;
+  // The primary answers again just after the second watch, which reports its silence, has left.
+  EXPECT_FALSE(causes_handover({&get_primary()}, 500ms));
+  EXPECT_TRUE(causes_handover({&get_primary()}, 1200ms));
+}
+
 }  // namespace
 }  // namespace crpc::replication::test
