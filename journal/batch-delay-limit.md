@@ -34,6 +34,18 @@ With data directories at 4M calls/s, the primary has nine endpoint threads, and 
 A default of 4 ms was not chosen, although those runs favour it. It slows the recovery from a pause of the server: 4.1% instead of 3.7% of the later calls fail in the scenario `server-pause`, on 12 seeds, and
 `CallsSucceedSoonAfterALongPauseOfTheServer` fails. The limit of 56 us alone changes neither.
 
+**On a quiet host it gains nothing that whole runs resolve.** These runs of 3 to 4 s alternated on another host, where the shard's batch delay was probably below either limit. No call of a shard failed. Cells are p99 in ms, in order.
+
+| Case | 28 us | 56 us | 5dc1139, unreplicated |
+|---|---|---|---|
+| 5M calls/s | 2.49, 2.36, 2.00, 2.05, 1.80, 1.92 | 2.29, 1.82, 2.29, 2.23, 1.88, 2.06 | 1.23, 1.13, 1.11, 1.20, 1.18 in the last five rounds |
+| Data directories, 4M | 7.1, 25.2, 8.3 | 6.0, 5.7, 10.0 | |
+| 1 ms between replicas, 4M | | 6.4, 5.1, 5.8 | |
+| One server, 5M | 1.02, 1.25, 1.10, 1.13, 1.11 | 1.01, 1.13, 1.11, 1.11, 1.10 | |
+
+The first round began while the host was contended, which overloaded the unreplicated servers. In the others, the median ratio to 5dc1139 is 1.75, against 1.77 before. **The target of 1.3 is missed.** Four of the six pairs are worse, by 4 to 15%,
+which is within the spread of whole runs. Data directories on a contended host were not measured again with the chosen limit.
+
 **Cost.** Where slow handlers cause a queue, a longer delay does not shorten it, and calls may now wait twice as long for nothing. On 280 fresh scenarios of `crpc-simulate-control`, the same number meet their targets.
 
 **Test.** `QueueStaysShortWhileTheServerRunsAtHalfItsSpeed` in `core_test`.

@@ -117,7 +117,7 @@ at once; and prefetching a connection's queue of acks and its keys.
 
 ## A third attempt
 
-The same kind of host. **[The limit of the batch delay](batch-delay-limit.md) caused the episodes above,** and raising it was the only clear gain. The other variants took turns of 100 to 250 ms within runs of 16 to 24 s, which resolves about 2%.
+The same kind of host. **[The limit of the batch delay](batch-delay-limit.md) caused the episodes above,** and raising it was the only clear gain, on hosts with slow phases. The ratio on a quiet host stays 1.75. The other variants took turns of 100 to 250 ms within runs of 16 to 24 s, which resolves about 2%.
 Cells are the change of a typical window's p99, one for each run. None was kept.
 
 | Variant | Change of p99 |
