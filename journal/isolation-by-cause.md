@@ -30,6 +30,14 @@ With the final constants and seeds 601 to 610, 9 of its scenarios meet the targe
 
 **Still open.** A model reviewer ran the test of the table on 20 fresh seeds, and 11 missed its limit, with 504 to 691 us. `UploadsAddUnder500MicrosecondsWithEverySeed` is the expected failure.
 
+## Open: a short overload of a server with slow sends
+
+In `slow-sends` with seed 771016, 600 callers make 40,000 calls/s beside 15 uploads, and a send costs 10 us. With other seeds for that scenario's losses and arrivals, half of the runs add over 1.5 ms to the p99, and the worst 5 ms.
+
+A trace shows one chance burst of calls that raises the median latency from 0.2 to 0.5 ms. The datagram rate then rises by half although fewer calls complete, probably from probes, and the median reaches 4 ms within 20 ms.
+The queue drains after about 40 ms, without a drop or a failed call. The p99 takes another 350 ms to fall, probably because the callers' probe timeouts still reflect the queue. The
+[backoff behind late answers](late-answers.md) starts only at 4 ms, so it neither causes nor prevents this. No fix was tried.
+
 ## A slow client
 
 `PullsOfASlowClientThreadAddUnderOneMillisecond`: the round trip is 2 ms, and the thread can receive 95 MB/s. The rate includes the start.

@@ -50,9 +50,24 @@ Not tried: a server that drops a repeated HELLO which arrived before its latest 
 - After a lasting overload of a server, a lost datagram is repeated up to 2 s late, and after at most [half of the call's timeout](bugs/lost-request-after-late-answers.md). After a single stall, it waits for at most 200 ms and a quarter of the timeout.
 - A sharded session reconnects to a returning backup up to 1.5 s later.
 - After a handshake with a distant server, the next lost HELLO to a near one is repeated after up to 32 ms instead of 2 ms.
-- `crpc-simulate-control` meets all targets in 252 of 280 scenarios before and after, on 20 fresh seeds. One seed of `slow-sends`, which missed its targets before too, adds 3.2 ms to the p99 instead of 0.5 ms. That was not traced.
-- The six bytes in a repeated HELLO moved `UploadsAddUnder500MicrosecondsOnHostsWithSlowSends` from 465 to 515 us. On 16 seeds its median is 456 us against 473 us, its mean 510 against 493 us, and 6 exceed the limit against 7.
-  The test now limits the median of five seeds.
+- `crpc-simulate-control` meets all targets in 252 of 280 scenarios before and after, on 20 fresh seeds.
+
+## A second comparison
+
+A model reviewer compared commit f9c9dc78 with the backoff and [its fix](bugs/lost-request-after-late-answers.md). No difference exceeds the variation between seeds.
+
+| Measurement | Before | After |
+|---|---|---|
+| `recovery` and `overload`, seeds 882000 to 882059: scenarios that meet all targets | 118 of 120 | The same 118 |
+| `slow-sends`, seeds 883000 to 883149: mean added p99 | 365 us | 359 us |
+| The load of `UploadsAddUnder500MicrosecondsOnHostsWithSlowSends`, seeds 1 to 120: mean added p99, with a standard error of 8 us | 507 us | 509 us |
+| Seeds of those that miss the limit of 500 us | 54 | 60 |
+| The scenario of `slow-sends` seed 771016, with 240 other seeds for its losses and arrivals: runs that add over 1.5 ms | 113 | 122 |
+
+**The test of uploads** failed once with 515 us, and was then changed to the median of five seeds. That median is as likely to miss the limit as one seed, so the test again uses seed 1, which has 465 us before and after.
+It passes by chance, and about every second change of timing will fail it until [the target is met](isolation-by-cause.md). Judge such a change by the mean of many seeds.
+
+**Seed 771016** added 3.2 ms instead of 0.5 ms, by chance too: see [the cause](isolation-by-cause.md#open-a-short-overload-of-a-server-with-slow-sends).
 
 ## Open: a restarted server
 

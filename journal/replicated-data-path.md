@@ -236,7 +236,7 @@ The backlog now includes the uncommitted entries, timed by the oldest of them. T
 the timeout to send, and 9% of the calls still end as `unknown`. I had also expected a queue before the log thread, and timed whole turns for it. Over 12 cases that changed the goodput by 3% at most, so it was dropped.
 
 `CallsWithShortTimeoutsAreRefusedBeforeTheyEnterTheLog` is the expected failure for that row. It was written after [the server's threads began to send entries](large-commands.md), and has 1.7% `unknown` in 1 s, or 1.2% in 3 s.
-The difference from 9% was not traced.
+The difference from 9% was not traced. On 20 seeds, commit f9c9dc78 has 0.8 to 2.2%, with a median of 1.4%, and commit ff55acd92 has 1.1 to 1.9%, with a median of 1.9%.
 
 The takeover of the benchmark above was probably a handover: the primary's commits were slow for 2 s. A primary cannot tell an overload from a bad link of its own, so that first handover stays. Its heartbeats now state the
 reason, and a successor that is slow too stays for 1,200 election timeouts, as long as its entries progress. Before, the role would have moved every 2 s.

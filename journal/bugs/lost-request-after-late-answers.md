@@ -14,8 +14,9 @@ Reading the code showed three related mistakes:
 
 **Fix.** While a connection has a call, its first probe waits for at most half of that call's timeout, and each further one for a quarter. A HELLO waits for a quarter, plus jitter.
 The wait counts from the start of the probe timeout, and is checked every 32 ms. A connection without a call still waits for up to 2 s. The script's calls now succeed in 500 ms, and in 50 ms on the shard.
+After handlers of 100 to 600 ms, the failover from a killed server to a second address takes 1.0 to 1.8 s, as before the backoff, instead of 2.0 s.
 
 **Cost.** If a server's queue exceeds half of the timeout, each call draws up to two probes before it expires. `NearlySaturatedServerRecoversFromAPause`, `SlowReplicasRecoverFromAHandover` and
 `ThousandClientsConnectAndOutlastAPause` pass with unchanged limits.
 
-**Tests.** `LateAnswerTest.*`.
+**Tests.** `LateAnswerTest.*`. All five fail without the fix.

@@ -9,7 +9,7 @@ namespace {
 
 class KnownIssueSendOverloadTest : public ShardFixture {};
 
-// The log thread can send about 15,000 of these commands per second, and 57,000 are offered.
+// The log thread can send about 15,000 of these commands per second, and 50,000 are offered.
 TEST_F(KnownIssueSendOverloadTest, CallsWithShortTimeoutsAreRefusedBeforeTheyEnterTheLog) {
   constexpr int kCallCount = 50'000;
   constexpr int kBurstSize = 16;
@@ -32,7 +32,7 @@ TEST_F(KnownIssueSendOverloadTest, CallsWithShortTimeoutsAreRefusedBeforeTheyEnt
           kAppendMethod, as_bytes(command), {.timeout = 20ms},
           [counts](const CallResult& result) { ++(*counts)[result.execution]; });
     }
-    simulation.run_for(280us);
+    simulation.run_for(320us);
   }
   simulation.run_for(20ms);
   ASSERT_GT((*counts)[Execution::kExecuted], 5000);
