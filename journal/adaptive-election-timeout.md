@@ -30,8 +30,11 @@ and so do the limits of 40 or 100 timeouts, which would otherwise reach a minute
 ## A lapse of the quorum
 
 A primary that heard no majority for one timeout ended its serving period, which resets every connection. Commits and barriers do not need that. But clients that still reach a cut-off primary learn of its
-successor only from its refusals. So it now reads the record every 15 ms during the lapse, and keeps its period while the store answers with its epoch, for up to 500 ms. New calls wait outside the log, so they
-can still end as `not_executed`. The gap of a primary that only its clients reach rose from 55 to about 60 ms.
+successor only from its refusals. So it now reads the record every 15 ms during the lapse, and keeps its period while the store answers with its epoch, for up to 500 ms. New calls wait outside the log.
+The gap of a primary that only its clients reach rose from 55 to about 60 ms.
+
+**The cost if the majority stays away.** I had expected the waiting calls to end as `not_executed`. But an undecided command closes its connection before they are refused, so they are `unknown` too until a primary resolves them.
+After the death of both backups a model tester counted 251 such calls, against 25 before. To refuse them first, the endpoint threads would have to delay that CLOSE until the log thread has returned every batch, which is not built.
 
 That test first had a gap of 151 ms. One client lost the CLOSE of its connection, and probed rarely because all its calls were acknowledged. Any takeover could do that, so the CLOSE now leaves twice.
 

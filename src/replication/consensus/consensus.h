@@ -40,6 +40,8 @@ struct ConsensusOptions {
 /// The Buffer of append_entry starts with this many bytes for the protocol, so that it is sent without a
 /// copy.
 inline constexpr std::size_t kEntryHeaderBytes = 128;
+/// After a handover for slowness, neither of the two primaries makes another for this many election timeouts.
+inline constexpr int kSlowHandoverTimeouts = 1200;
 
 /// Increases over the life of a Consensus.
 using BarrierId = std::uint64_t;

@@ -10,8 +10,6 @@ namespace crpc::replication::detail::agreement {
 namespace {
 
 constexpr int kMaxSlowTimeouts = 40;
-/// The successor of a slow primary tolerates being slow for this many election timeouts.
-constexpr int kSlowSuccessorTimeouts = 1200;
 
 }  // namespace
 
@@ -22,7 +20,7 @@ bool Departures::is_slow() const {
 
 bool Departures::has_slow_predecessor() const {
   return process_.slow_epoch == process_.get_epoch() - 1 &&
-         process_.now - start_time_ < kSlowSuccessorTimeouts * process_.options.election_timeout;
+         process_.now - start_time_ < kSlowHandoverTimeouts * process_.options.election_timeout;
 }
 
 bool Departures::may_leave(const PeerReplicator& peer) const {

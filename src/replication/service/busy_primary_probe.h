@@ -15,9 +15,14 @@ class BusyPrimaryProbe {
   BusyPrimaryProbe(Consensus& consensus, PeerSessions& peers, Duration min_election_timeout)
       : consensus_(consensus), peers_(peers), interval_(min_election_timeout / 5) {}
 
-  /// Call it on each turn.
-  void poll(TimePoint now) {
+  /// Call it on each turn before Consensus::poll, which may otherwise start a takeover.
+  void excuse_busy_peers() {
     for (const auto& [peer, epoch] : std::exchange(busy_peers_, {})) consensus_.excuse_silence(peer, epoch);
+  }
+
+  /// Call it on each turn after Consensus::poll. A probe that leaves a tick later lets an operation count as
+  /// a stall.
+  void send_probes(TimePoint now) {
     if (now < next_time_) return;
     // Only a primary answers the empty request, and only a backup the other.
     const bool is_primary = consensus_.get_role() == ConsensusRole::kPrimary;

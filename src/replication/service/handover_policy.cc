@@ -91,6 +91,8 @@ void HandoverPolicy::check_slowness(TimePoint now) {
     obstacle = "its operations cause that, and would follow it";
   } else if (consensus_.has_slow_predecessor()) {
     obstacle = "its predecessor was slow too";
+  } else if (epoch_ != slow_epoch_ && now < next_slow_handover_time_) {
+    obstacle = "it has become the primary again after its last handover";
   } else if (!first.prefers_other_backup && !second.prefers_other_backup) {
     obstacle = "no backup is much faster";
   } else if (!is_first_better && !is_second_better) {
@@ -112,6 +114,10 @@ void HandoverPolicy::check_slowness(TimePoint now) {
 void HandoverPolicy::hand_over(const Address& successor, bool is_slow, const std::string& reason,
                                TimePoint now) {
   const std::string obstacle = consensus_.request_handover(successor, is_slow);
+  if (is_slow && obstacle.empty()) {
+    slow_epoch_ = epoch_;
+    next_slow_handover_time_ = now + kSlowHandoverTimeouts * election_timeout_;
+  }
   log_warning_(fmt::format("{}: {}", reason, obstacle.empty() ? "handing over" : obstacle));
   next_step_time_ = now + kHandoverRetryInterval;
   interval_.reset();

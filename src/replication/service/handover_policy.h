@@ -15,9 +15,12 @@ namespace crpc::replication::detail {
 class HandoverPolicy {
  public:
   /// The references outlive this object.
-  HandoverPolicy(Consensus& consensus, ServingState& serving,
+  HandoverPolicy(Consensus& consensus, ServingState& serving, Duration election_timeout,
                  std::function<void(const std::string&)> log_warning)
-      : consensus_(consensus), serving_(serving), log_warning_(std::move(log_warning)) {}
+      : consensus_(consensus),
+        serving_(serving),
+        election_timeout_(election_timeout),
+        log_warning_(std::move(log_warning)) {}
 
   void record_observation(const PrimaryObservation& observation, TimePoint now);
   /// Call it on each turn in which the replica serves. `open_count` counts the connections that the log has
@@ -47,11 +50,16 @@ class HandoverPolicy {
 
   Consensus& consensus_;
   ServingState& serving_;
+  const Duration election_timeout_;
   const std::function<void(const std::string&)> log_warning_;
   Epoch epoch_ = 0;
   TimePoint epoch_start_time_;
   TimePoint next_step_time_;
   TimePoint next_warning_time_;
+  /// The epoch in which this process last requested a handover for slowness, and when it may do so in
+  /// another.
+  Epoch slow_epoch_ = 0;
+  TimePoint next_slow_handover_time_;
   /// The recent one of each backup.
   std::map<Address, ReceivedObservation> observations_;
   std::optional<CutOffInterval> interval_;

@@ -79,7 +79,7 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
       releases_(consensus_->get_status().self.id, methods, compute_release_id(state_machine)),
       observer_(assignment.address, *consensus_, peers_, options.election_timeout, endpoint_,
                 [this] { return shard_map_.count_cut_off_clients(); }),
-      handover_policy_(*consensus_, serving_, make_warning_callback()),
+      handover_policy_(*consensus_, serving_, options.election_timeout, make_warning_callback()),
       monitor_(assignment.address, *consensus_, checksums_, observer_, peers_, releases_, log_port_,
                options.election_timeout, make_warning_callback()),
       shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,
@@ -212,9 +212,10 @@ void LogThread::run_turn() {
 }
 
 TimePoint LogThread::advance_log(TimePoint now) {
-  probe_.poll(now);
+  probe_.excuse_busy_peers();
   consensus_->poll(now);
   if (consensus_->get_role() == ConsensusRole::kFailed) throw Error(consensus_->get_status().refusal_reason);
+  probe_.send_probes(now);
   update_serving_period();
   TimePoint next_time = TimePoint::max();
   if (!snapshots_.is_state_lent) {

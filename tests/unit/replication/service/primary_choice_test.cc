@@ -97,6 +97,17 @@ TEST_F(PrimaryChoiceTest, SingleLongQueryCausesNoHandover) {
   EXPECT_EQ(get_epoch(), 1U) << log_text;
 }
 
+// See journal/bugs/handover-rules-alternate.md.
+TEST_F(PrimaryChoiceTest, LossyPrimaryThatAloneIsReachableHandsOverOnlyOnce) {
+  for (crpc::testing::Node* node : start_two_clients(200)) {
+    for (const std::size_t index : {1, 2}) simulation.partition_nodes(*node, get_node(index));
+  }
+  set_primary_loss({&get_node(1), &get_node(2)}, 0.25);
+  simulation.run_for(20s);
+  EXPECT_EQ(wait_for_primary(), 0U);
+  EXPECT_EQ(get_epoch(), 3U) << log_text;
+}
+
 TEST_F(PrimaryChoiceTest, LossOnEveryLinkCausesNoHandover) {
   start_two_clients(200);
   simulation.set_default_link({.latency = kLatency, .faults = {.loss = 0.33}});

@@ -93,6 +93,24 @@ TEST_F(StallingHostTest, LogThreadThatWaitsForACpuCausesNoTakeover) {
   EXPECT_EQ(get_epoch(), 1U);
 }
 
+// See journal/bugs/short-operations-raise-election-timeout.md.
+TEST_F(StallingHostTest, OperationsOfAFewHeartbeatIntervalsDoNotRaiseTheTimeout) {
+  start_shard();
+  Duration duration{};
+  for (std::size_t index = 0; index < kReplicaCount; ++index) {
+    get_state(index).command_hook = [&](Operation&) {
+      consume_log_thread_time(duration);
+      return false;
+    };
+  }
+  for (duration = 10ms; duration < 30ms; duration += 500us) {
+    ASSERT_TRUE(session.call_blocking(kAppendMethod, ByteView()).is_ok());
+    simulation.run_for(101ms);
+  }
+  for (std::size_t index = 0; index < kReplicaCount; ++index)
+    EXPECT_EQ(get_replica(index).get_status().election_timeout_ms, 50U);
+}
+
 TEST_F(StallingHostTest, PauseOfBothBackupsKeepsTheConnections) {
   start_shard();
   start_clients(5, 1000);
