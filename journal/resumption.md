@@ -25,7 +25,11 @@ After a takeover, each connection made an X25519 exchange with the new primary: 
   Binding a secret to the key of its own handshake would have made every takeover after a rotation slow, because the connections to the backups outlive rotations.
 - **The HELLO has the purpose that asks for the incarnation.** A server of 0.2.0 drops a request for a connection that has no key exchange, so a replica that was rolled back would have cost timeouts.
   It answers this purpose, and that answer is also the rejection of a later server.
-- **No queue and no retry token.** A replay opens nothing, and a resumption costs about as much as a datagram. A holder of a key can make one HELLO cost 63 steps, which is about a key exchange, outside the exchanges' share of the time.
+- **No queue and no retry token.** A replay opens nothing, and a resumption costs about as much as a datagram.
+- **Derivation steps have a budget per tree.** With scattered indices, a holder of a key could make each HELLO cost 63 steps, about a key exchange, outside the exchanges' share of the time.
+  Each HELLO now earns 8 steps, up to 128, and a new tree needs a key exchange. A window of indices would still have allowed twice its logarithm. Honest clients fit: 32 sockets that handle their shares one after another need 6 steps per HELLO.
+  Another holder of a key can spend a tree's budget, which costs its client key exchanges, as the node limit does.
+- **The secrets are in one pool per process,** which [a forked child](bugs/forked-child-keeps-resumption-secrets.md) erases.
 
 What is lost: whoever reads a process's memory can decrypt the connections that later resume from its open ones, until those end or the cluster key changes.
 

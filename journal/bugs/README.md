@@ -246,7 +246,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A rotation reconnected idle clients, which filled `max_connections`](rotation-revives-expired-connections.md)
 - [Calls waited for the handshake of a key rotation](rotation-stalls-calls.md)
 - [A rotation stalled a client with many connections](rotation-stalls-many-connections.md)
-- [A forked child keeps the secrets of connections that its parent resumes later (open)](forked-child-keeps-resumption-secrets.md)
+- [A forked child keeps the secrets of connections that its parent resumes later](forked-child-keeps-resumption-secrets.md)
 - [After a key rotation, a client could not leave a blocked thread of an earlier release](rotation-waits-for-blocked-old-thread.md)
 - [Calls waited for the backoff of a handshake that had outlasted its calls](search-backoff-delays-calls.md)
 - [New sessions inherited a learned service name](searching-peer-keeps-name.md)

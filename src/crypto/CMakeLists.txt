@@ -7,7 +7,7 @@ crpc_check_version(ISA-L "${ISAL_VERSION}")
 option(CRPC_USE_IPSEC_MB "Use intel-ipsec-mb (x86-64 only) for AES-GCM instead of OpenSSL" ${IPSecMB_FOUND})
 
 target_sources(crpc PRIVATE credentials.cc key_cache.cc key_log.cc key_ring.cc noise_handshake.cc
-                            openssl.cc packet_protector.cc secret_tree.cc x25519.cc)
+                            openssl.cc packet_protector.cc resumption_secret.cc secret_tree.cc x25519.cc)
 target_link_libraries(crpc PRIVATE OpenSSL::Crypto ISAL::ISAL)
 target_compile_definitions(crpc PRIVATE CRPC_USE_IPSEC_MB=$<BOOL:${CRPC_USE_IPSEC_MB}>)
 if(CRPC_USE_IPSEC_MB)

@@ -1,18 +1,12 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
 
+#include "crypto/resumption_secret.h"
+
 namespace crpc::detail {
-
-/// A secret from which connections resume, or from which further such secrets follow.
-struct ResumptionSecret {
-  ~ResumptionSecret();
-
-  std::array<std::byte, 32> bytes{};
-};
 
 /// Derives numbered single-use secrets from one root, in any order. Nothing that it keeps yields a secret
 /// that it has erased, so its memory reveals no earlier connection.
@@ -23,11 +17,15 @@ class SecretTree {
  public:
   static constexpr std::uint64_t kEndIndex = std::uint64_t{1} << 32;
 
-  explicit SecretTree(const ResumptionSecret& root) { nodes_.emplace(0, Node{kEndIndex, root}); }
+  explicit SecretTree(const ResumptionSecret& root) {
+    nodes_.emplace(0, Node{kEndIndex, store_secret(root)});
+  }
 
   bool empty() const { return nodes_.empty(); }
   /// Returns the lowest index that is not erased. The tree is not empty.
   std::uint32_t get_first_index() const { return nodes_.begin()->first; }
+  /// Returns how many nodes derive_secret of `index` would split: at most 63.
+  std::size_t count_steps(std::uint32_t index) const;
   /// Returns null if `index` is erased. The result is valid until that.
   const ResumptionSecret* derive_secret(std::uint32_t index);
   /// Follows derive_secret of `index`.
@@ -41,7 +39,7 @@ class SecretTree {
  private:
   struct Node {
     std::uint64_t end_index;
-    ResumptionSecret secret;
+    StoredSecret secret;
   };
 
   /// By first index.

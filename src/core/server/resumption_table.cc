@@ -1,18 +1,20 @@
 #include "core/server/resumption_table.h"
 
+#include <algorithm>
+
 namespace crpc::detail {
 
 void ResumptionTable::add_connection(std::uint64_t connection_id, const ResumptionSecret& root) {
   Stripe& stripe = get_stripe(connection_id);
   const std::scoped_lock lock(stripe.mutex);
-  if (stripe.trees.emplace(connection_id, root).second) ++stripe.node_count;
+  if (stripe.trees.emplace(connection_id, Entry{SecretTree(root)}).second) ++stripe.node_count;
 }
 
 void ResumptionTable::remove_connection(std::uint64_t connection_id) {
   Stripe& stripe = get_stripe(connection_id);
   const std::scoped_lock lock(stripe.mutex);
   if (const auto entry = stripe.trees.extract(connection_id))
-    stripe.node_count -= entry.mapped().get_node_count();
+    stripe.node_count -= entry.mapped().tree.get_node_count();
 }
 
 std::optional<Resumption> ResumptionTable::accept_request(const KeyExchangeMessage& request,
@@ -22,7 +24,11 @@ std::optional<Resumption> ResumptionTable::accept_request(const KeyExchangeMessa
   const std::scoped_lock lock(stripe.mutex);
   const auto entry = stripe.trees.find(connection_id);
   if (entry == stripe.trees.end()) return std::nullopt;
-  SecretTree& tree = entry->second;
+  auto& [tree, step_budget] = entry->second;
+  step_budget = std::min(step_budget + kStepsPerRequest, kMaxStepBudget);
+  const std::size_t step_count = tree.count_steps(secret_index);
+  if (step_count > step_budget) return std::nullopt;
+  step_budget -= step_count;
   const std::size_t other_node_count = stripe.node_count - tree.get_node_count();
   std::optional<Resumption> resumption;
   if (const ResumptionSecret* const secret = tree.derive_secret(secret_index)) {

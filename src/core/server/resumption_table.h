@@ -16,6 +16,11 @@ class ResumptionTable {
   /// kSharedNodeCount more together. Beyond that a tree loses secrets, whose connections need a key exchange.
   static constexpr std::size_t kNodesPerTree = 8;
   static constexpr std::size_t kSharedNodeCount = 8192;
+  /// Resumptions are outside the time share of the key exchanges, so their derivation steps have a budget per
+  /// tree. It starts at kMaxStepBudget, and each request adds kStepsPerRequest. Requests in order take one
+  /// step on average. One that exceeds the budget derives nothing, and its connection needs a key exchange.
+  static constexpr std::size_t kStepsPerRequest = 8;
+  static constexpr std::size_t kMaxStepBudget = 128;
 
   void add_connection(std::uint64_t connection_id, const ResumptionSecret& root);
   void remove_connection(std::uint64_t connection_id);
@@ -26,9 +31,13 @@ class ResumptionTable {
   std::size_t count_nodes();
 
  private:
+  struct Entry {
+    SecretTree tree;
+    std::size_t step_budget = kMaxStepBudget;
+  };
   struct Stripe {
     std::mutex mutex;
-    std::unordered_map<std::uint64_t, SecretTree> trees;
+    std::unordered_map<std::uint64_t, Entry> trees;
     std::size_t node_count = 0;
   };
 
