@@ -81,7 +81,7 @@ void Election::handle_vote(const MessageHeader& header, VoteResponse response, b
   std::erase_if(votes_, [&](const Vote& vote) {
     return vote.voter.address == header.sender.address || !is_recent(vote);
   });
-  votes_.push_back({header.sender, header.version, std::move(response)});
+  votes_.push_back({header.sender, header.shard.cluster_id, header.version, std::move(response)});
   const ShardRecord* record = records_.get_record();
   if (record != nullptr && process_.get_epoch() == 0) {
     try_creation(*record);
@@ -120,7 +120,9 @@ void Election::try_creation(const ShardRecord& record) {
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     const auto vote = std::ranges::find_if(
         votes_, [&](const Vote& candidate) { return candidate.voter.address == record.addresses[slot]; });
-    if (vote == votes_.end() || !vote->response.agrees || vote->version != get_version(record)) return;
+    if (vote == votes_.end() || !vote->response.agrees || vote->cluster_id != record.cluster_id ||
+        vote->version != get_version(record))
+      return;
     members[slot] = vote->voter;
   }
   if (!process_.is_awaiting_shards() && records_.get_current_record() != nullptr)
@@ -135,7 +137,7 @@ void Election::try_takeover(const ShardRecord& record, bool is_applying) {
   const LogPosition own_last = process_.log.get_last_position();
   const bool may_defer = get_silence() < 2 * process_.get_election_timeout();
   std::vector<Member> supporters;
-  for (const auto& [voter, version, response] : votes_) {
+  for (const auto& [voter, cluster_id, version, response] : votes_) {
     if (!response.agrees || !may_take_over(record, voter)) continue;
     const LogPosition last = response.log.get_last_position();
     if (last > own_last && !process_.log.find_fetch_index(response.log)) return;

@@ -42,6 +42,8 @@ class Election {
  private:
   struct Vote {
     Member voter;
+    /// A process without an epoch follows a record that was created anew, whose revisions start again.
+    ClusterId cluster_id = 0;
     /// The newest that the voter knew. A vote for the creation is valid only for that record.
     RecordVersion version;
     VoteResponse response;

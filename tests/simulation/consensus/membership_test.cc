@@ -200,6 +200,22 @@ TEST_F(MembershipTest, CreationUsesNoVoteThatWasRevoked) {
   EXPECT_EQ(shard->get_stored_record().value().epoch, 0);
 }
 
+// See journal/bugs/creation-uses-vote-for-former-cluster.md.
+TEST_F(MembershipTest, CreationUsesNoVoteForAFormerCluster) {
+  shard.emplace(1, options);
+  for (const std::size_t node_index : {kA, kB}) shard->start_process(node_index);
+  run_for(milliseconds(30));
+  shard->block_node(kB, 1);
+  const ShardAddresses addresses = shard->get_stored_record().value().addresses;
+  shard->get_store().set_records(kService, {});
+  shard->get_store().create_cluster(kService, {addresses});
+  shard->start_process(kC);
+  run_for(seconds(1));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 0U);
+  shard->block_node(kB, -1);
+  expect_convergence();
+}
+
 TEST_F(MembershipTest, ProcessLeavesAShardThatWasNotCreated) {
   shard.emplace(1, options);
   shard->start_process(kA);
