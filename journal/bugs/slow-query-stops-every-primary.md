@@ -8,6 +8,8 @@
 The takeover follows 10 election timeouts later, so that a lost refusal can be retransmitted first. Other calls are resolved and repeated as before. Nothing changes on the wire, so old clients are covered too.
 
 Two such queries that a client had pipelined still stopped the shard, because the second had not run yet and was repeated. The socket now also refuses the later queries of that method and connection, some of which might have succeeded.
+At first it repeated that search whenever it sent answers, which it does when the query returns after all. It then refused sound queries that had arrived since, even if they had run. The test showed that once on a loaded host, and now submits such a query itself.
+The socket now refuses once per hung query, and only while that query runs.
 
 **Not chosen.** A client that does not repeat its oldest calls. It knows neither the election timeout nor which of its calls has hung.
 

@@ -336,11 +336,11 @@ void CallQueue::refuse_hung_query(const std::byte* input) {
   const QueuedCall* hung_call = nullptr;
   for (const auto& batch : submitted_batches_) {
     for (QueuedCall& call : batch->calls) {
-      if (call.kind != CallKind::kQuery && call.kind != CallKind::kRefusedQuery) continue;
+      if (call.kind != CallKind::kQuery) continue;
       if (hung_call == nullptr && batch->queries.data() + call.input_offset == input) hung_call = &call;
       // That client's later queries of the method are likely to hang the next primary, and so the shard.
-      if (hung_call == nullptr || call.kind != CallKind::kQuery ||
-          call.connection_id != hung_call->connection_id || call.method != hung_call->method)
+      if (hung_call == nullptr || call.connection_id != hung_call->connection_id ||
+          call.method != hung_call->method)
         continue;
       call.kind = CallKind::kRefusedQuery;
       socket_.answer_call(call.id, [is_hung = &call == hung_call](ServerCall refused_call) {

@@ -64,7 +64,8 @@ class ServingState {
   void start_acknowledgement_round() { ++acknowledgement_round_; }
 
   void begin_work(TimePoint now) {
-    if (get_hung_query() != nullptr) hung_query_.store(nullptr, std::memory_order_relaxed);
+    if (hung_query_.load(std::memory_order_relaxed) != nullptr)
+      hung_query_.store(nullptr, std::memory_order_relaxed);
     work_.begin_work(now);
   }
   void end_work(TimePoint now) { work_.end_work(now); }
@@ -76,8 +77,11 @@ class ServingState {
     if (hung_query != nullptr && hung_query_.exchange(hung_query) != hung_query) wake_sockets();
     return is_busy;
   }
-  /// Returns the address of its input, or null.
-  const std::byte* get_hung_query() const { return hung_query_.load(std::memory_order_relaxed); }
+  /// Returns the address of its input, or null once it has returned: another query may reuse that address.
+  const std::byte* get_hung_query() const {
+    const std::byte* const input = hung_query_.load(std::memory_order_relaxed);
+    return input != nullptr && work_.is_running_query(input) ? input : nullptr;
+  }
 
   /// Before the threads start.
   void add_socket(std::shared_ptr<crpc::detail::AnswerSignal> signal) {

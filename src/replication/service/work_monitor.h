@@ -31,6 +31,9 @@ class WorkMonitor {
   Duration get_total_time() const { return total_time_; }
   /// The log thread stores the address of each query's input here while it runs the query.
   std::atomic<const std::byte*>& get_latest_query() { return latest_query_; }
+  bool is_running_query(const std::byte* input) const {
+    return latest_query_.load(std::memory_order_relaxed) == input;
+  }
 
   struct Verdict {
     /// The log thread is in application code or late for its turn, and its peers should wait for it.

@@ -297,9 +297,15 @@ TEST_F(ThreadedReplicaTest, AHungQueryFailsInsteadOfRunningAtTheNextPrimary) {
     for (const Session& probe : probes)
       probe.call(detail::kIsPrimaryBusyMethod, ByteView(), {}, [](const CallResult&) {});
   }
+  // The probes follow this query to the primary, so it waits there when the hung one returns.
+  std::promise<std::string> later_outcome;
+  session.call(kListMethod, ByteView(), options,
+               [&](const CallResult& result) { later_outcome.set_value(describe_result(result)); });
+  for (const Session& probe : probes) (void)probe.call_blocking(detail::kIsPrimaryBusyMethod, ByteView());
   release->count_down();
   EXPECT_THAT(future.get(), HasSubstr("handler_error/not_executed: run_query has not returned"));
   EXPECT_THAT(second_outcome.get_future().get(), HasSubstr("handler_error/not_executed: run_query has not"));
+  EXPECT_EQ(later_outcome.get_future().get(), "a");
   EXPECT_EQ(describe_result(session.call_blocking(kListMethod, ByteView(), options)), "a");
 }
 
