@@ -57,6 +57,18 @@ speed still varied by a half between runs. "Before" is 3a84595a.
 
 So no gain is shown for a drain, and a loss at the edge of the thread's capacity is not excluded: four of the five pairs at 1,300 in the second series were slower. The two changes between the series were not measured apart.
 
+Counts show no cost that could explain such a loss. These are per call with one timeout, for client and server together on the simulated network, from callgrind with caches of 32 KB and 1 MB. "Before" is f9c9dc78.
+
+| Queued calls | Instructions before | After | Misses of the 1 MB cache before | After |
+|---|---|---|---|---|
+| Bursts of 100,000 in 4 sessions | 4,458 | 4,410 | 28.5 | 28.9 |
+| A standing queue of 100,000 in 4 sessions | 4,563 | 4,521 | 22.9 | 22.7 |
+| Bursts of 100,000 in 7,682 sessions on 46 connections | 3,791 | 3,764 | 36.8 | 37.3 |
+| A standing queue in those | 3,753 | 3,758 | 38.3 | 38.8 |
+
+The index costs at most 0.7 misses per call, under 2%. In 11 alternating pairs of four such loads on a busy host, the median ratios of CPU time were 0.91, 0.92, 1.04 and 1.11, and single ones 0.65 to 1.42.
+The run at 1,300 was not repeated. Its rates overlap widely, and in the first series the new build was the faster one.
+
 | Not kept | Result |
 |---|---|
 | The slab that last got a free block serves the next one | Within the noise of 20% on the simulated network |
@@ -80,6 +92,7 @@ That function fell from 4.0% to 1.7%, and its caller rose from 1.8% to 3.0%.
 Backlogs of up to 2,048 calls still take one poll. A `QueueSweep` remembers the range of calls that are to fail. They stay queued until it reaches them, so each can still expire on time, or be sent if the server has returned.
 Moving them to a list of failures at once was rejected: that is a pass over cold memory, and their callbacks would run in the order of the queue and not of the deadlines. With callbacks of 10 us,
 the last of 40,000 calls of a closing session ended 380 ms late, and now ends under 6 ms late.
+At first, a call of a closed session that expired, failed early or was cancelled before the sweep reached it got that status, against the promise of `Session::close`. It now ends at the same time, but as `closed`.
 
 A takeover requeues only calls that held slots, and a redirect moves no queued call, so neither grows with the backlog.
 

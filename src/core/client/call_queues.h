@@ -18,6 +18,8 @@
 
 namespace crpc::detail {
 
+inline constexpr CallError kSessionClosed{Status::kClosed, {"the session was closed"}};
+
 /// The part of an endpoint's calls that no connection owns: the sessions' queues and slots, and the
 /// application's callbacks.
 ///
@@ -174,9 +176,11 @@ class CallQueues {
   /// Ends a call that was never transmitted, holds no slot and is in no queue. Its callback runs in
   /// deliver_failures, so this is safe while a packet is being written.
   void fail_call(DetachedCall& call, const CallError& error) { failures_.push_back({&call, error}); }
+  /// A call that waits for the sweep of its closed session gets kSessionClosed, unless it was cancelled
+  /// first.
   void fail_queued_call(DetachedCall& call, const CallError& error) {
     remove_from_queue(call);
-    fail_call(call, error);
+    fail_call(call, call.session->is_closed && error.status != Status::kCancelled ? kSessionClosed : error);
   }
   /// Fails the calls that `session` has queued now, unless its balancer can move them. A backlog fails over
   /// several polls, in continue_sweeps. Its calls may take slots meanwhile, unless the session is closed.

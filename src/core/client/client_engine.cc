@@ -10,7 +10,6 @@
 namespace crpc::detail {
 namespace {
 
-constexpr CallError kSessionClosed{Status::kClosed, {"the session was closed"}};
 constexpr CallError kAllocationFailed{Status::kResourceExhausted,
                                       {"the client could not allocate memory for the call (std::bad_alloc)"}};
 constexpr std::size_t kMaxSortedCallsPerPoll = 4 * CallQueues::kMaxFailuresPerPoll;
@@ -260,7 +259,7 @@ void ClientEngine::deliver_refusal(RefusedCall& refused_call) {
 }
 
 void ClientEngine::cancel_call(ClientSession& session, CallId id) {
-  if (id != 0) schedule_abandonment(session, id);
+  if (id != 0 && !session.is_closed) schedule_abandonment(session, id);
 }
 
 void ClientEngine::close_session(ClientSession& session) {
@@ -328,7 +327,7 @@ bool ClientEngine::expire_calls(TimePoint now) {
   if (max_count == SIZE_MAX) deadlines.sort_calls(max_count, now);
   for (std::size_t count = 0; count < max_count && deadlines.get_next_deadline() <= now; ++count) {
     DetachedCall& call = deadlines.get_earliest_call();
-    queues_.fail_queued_call(call, record_queue_timeout(call));
+    queues_.fail_queued_call(call, call.session->is_closed ? kSessionClosed : record_queue_timeout(call));
   }
   return true;
 }

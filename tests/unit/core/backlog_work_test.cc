@@ -134,11 +134,32 @@ TEST_F(BacklogWorkTest, CallExpiresOnTimeWhileItsSessionCloses) {
   }
   const TimePoint deadline = client->get_endpoint().get_time() + 20ms;
   std::optional<TimePoint> end_time;
-  session.call(kEcho, ByteView(), {.deadline = deadline},
-               [&](const CallResult& /*result*/) { end_time = client->get_endpoint().get_time(); });
+  session.call(kEcho, ByteView(), {.deadline = deadline}, [&](const CallResult& result) {
+    EXPECT_EQ(result.status, Status::kClosed);
+    end_time = client->get_endpoint().get_time();
+  });
   session.close();
   wait_until([&] { return end_time.has_value(); });
   EXPECT_LT(*end_time - deadline, 6ms);
+}
+
+// The callbacks need 400 ms in all, so many calls must fail ahead of their turn to meet their deadlines.
+TEST_F(BacklogWorkTest, EveryCallOfAClosedBacklogEndsAsClosed) {
+  start_nodes({}, {}, {.max_queued_calls = kCallCount});
+  CallId last_id = 0;
+  for (std::uint32_t index = 0; index < kCallCount; ++index) {
+    last_id = session.call(kEcho, ByteView(), {.timeout = index < kCallCount / 2 ? 60s : 300ms},
+                           [this](const CallResult& result) {
+                             ++status_counts[result.status];
+                             ++completion_count;
+                             client->consume_cpu_time(10us, 0);
+                           });
+  }
+  session.close();
+  wait_until([this] { return completion_count > 0; });
+  session.cancel(last_id);
+  wait_for_counted_calls();
+  EXPECT_THAT(status_counts, ::testing::ElementsAre(::testing::Pair(Status::kClosed, kCallCount)));
 }
 
 TEST_F(BacklogWorkTest, SecondServerTakesItsShareFromTheLatestOfUnorderedDeadlines) {
