@@ -1,12 +1,23 @@
+#include <poll.h>
+#include <sys/inotify.h>
+
 #include "crpc/replication/sharded_session.h"
 #include "process/operations/shard_fixture.h"
 #include "replication/store/record_format.h"
 #include "unit/replication/storage/store_contract.h"
+#include "util/file_descriptor.h"
 
 namespace crpc::test {
 namespace {
 
 using ::testing::HasSubstr;
+
+/// Returns false if no process opens the file at `path` within 60 s.
+bool wait_until_opened(const std::string& path) {
+  const detail::FileDescriptor events(inotify_init1(IN_CLOEXEC));
+  pollfd request{.fd = events.get(), .events = POLLIN, .revents = 0};
+  return inotify_add_watch(events.get(), path.c_str(), IN_OPEN) >= 0 && poll(&request, 1, 60'000) == 1;
+}
 
 class RestoredBackupTest : public ShardCommandsTest {
  protected:
@@ -147,7 +158,11 @@ TEST_F(RestoredBackupTest, FirstRecordInARestoredEtcdSnapshotCreatesNoShard) {
   check_restored_first_record([&] { etcd.save_snapshot(); }, [&] { etcd.restore_snapshot(); });
 }
 
-TEST_F(RestoredBackupTest, ReplicaOfAnotherShardStopsAShardThatStartsFromARolledBackRecord) {
+/// The parameter tells whether the witness knows the newer record from its start, or from a periodic read.
+class WitnessProcessTest : public RestoredBackupTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(WitnessProcessTest, ReplicaOfAnotherShardStopsAShardThatStartsFromARolledBackRecord) {
+  const bool restarts_witness = GetParam();
   ASSERT_EQ(run_tool("cluster create", format_shard(0) + format_shard(3)).exit_code, 0);
   // A link keeps the inode, as a snapshot of the disk does.
   const std::string path = directory.get_path("store/bank/shard-00000");
@@ -160,12 +175,14 @@ TEST_F(RestoredBackupTest, ReplicaOfAnotherShardStopsAShardThatStartsFromARolled
     });
   };
   wait_until_both_healthy();
-  // A replica reads the other shards' records when it starts.
-  replicas.erase(addresses[5]);
-  start_replica(addresses[5]);
-  wait_until_both_healthy();
+  if (restarts_witness) {
+    replicas.erase(addresses[5]);
+    start_replica(addresses[5]);
+    wait_until_both_healthy();
+  }
   run_load();
   for (std::size_t index = 0; index < 3; ++index) replicas.erase(addresses[index]);
+  ASSERT_TRUE(restarts_witness || wait_until_opened(path));
   std::filesystem::rename(directory.get_path("snapshot"), path);
   start_replicas();
   wait_for_status([](const nlohmann::json& shard) {
@@ -175,6 +192,8 @@ TEST_F(RestoredBackupTest, ReplicaOfAnotherShardStopsAShardThatStartsFromARolled
   recover_shard();
   run_load();
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutRestart, WitnessProcessTest, ::testing::Bool());
 
 TEST_F(RestoredBackupTest, ClientReportsAShardThatStartsFromARolledBackRecord) {
   ASSERT_EQ(run_tool("cluster create", format_shard(0)).exit_code, 0);

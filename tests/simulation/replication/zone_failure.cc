@@ -13,8 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kObservationInterval = 1ms;
-/// For the cost of a resumption. crypto_benchmark measures about 20.
-constexpr int kResumptionsPerKeyExchange = 10;
+/// For the cost of a resumption. crypto_benchmark measures 17 to 21.
+constexpr int kResumptionsPerKeyExchange = 18;
 
 class ZoneFailure {
  public:

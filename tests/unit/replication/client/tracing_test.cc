@@ -56,9 +56,24 @@ TEST_F(ShardedTracingTest, SlowCommitIsNamedByThePrimary) {
     EXPECT_GT(incoming.get_duration(CallStage::kCommit), 74ms);
     EXPECT_LT(incoming.get_latency() - incoming.get_duration(CallStage::kCommit), 1ms);
     const SlowCall outgoing = find_slow_command(client_);
-    EXPECT_GT(outgoing.get_duration(CallStage::kDeferred), 24ms);
+    // The primary holds a small call for 50 ms before it reports it as deferred.
+    const Duration hold_duration = request_bytes == 0 ? 50ms : 0ms;
+    EXPECT_NEAR(outgoing.get_duration(CallStage::kServer) / 1.0ms, hold_duration / 1.0ms, 1);
+    EXPECT_NEAR(outgoing.get_duration(CallStage::kDeferred) / 1.0ms, (75ms - hold_duration) / 1.0ms, 1);
     EXPECT_EQ(outgoing.peer, get_primary().get_address());
   }
+}
+
+TEST_F(ShardedTracingTest, SlowCommitWithinTheHoldCountsAsServerTime) {
+  start_cluster();
+  run_slow_commit(30ms);
+  const SlowCall incoming = find_slow_command(get_primary());
+  EXPECT_GT(incoming.get_duration(CallStage::kCommit), 29ms);
+  EXPECT_LT(incoming.get_latency() - incoming.get_duration(CallStage::kCommit), 1ms);
+  const SlowCall outgoing = find_slow_command(client_);
+  EXPECT_GT(outgoing.get_duration(CallStage::kServer), 29ms);
+  EXPECT_LT(outgoing.get_latency() - outgoing.get_duration(CallStage::kServer), 1ms);
+  EXPECT_EQ(outgoing.peer, get_primary().get_address());
 }
 
 TEST_F(ShardedTracingTest, CommitOfAHeldCallIsNamed) {
@@ -84,7 +99,8 @@ TEST_F(ShardedTracingTest, LongPollsCountAsNoLatency) {
   const std::string metrics = format_prometheus(statistics);
   EXPECT_NEAR(sum_series(metrics, "crpc_call_latency_seconds_sum"), 0.08, 0.01);
   EXPECT_NEAR(sum_series(metrics, "crpc_peer_latency_seconds_sum"), 0.08, 0.01);
-  EXPECT_NEAR(sum_series(metrics, R"(phase="deferred")"), 0.03, 0.01);
+  // The 75 ms of the commit, without the 50 ms for which the primary holds the call.
+  EXPECT_NEAR(sum_series(metrics, R"(phase="deferred")"), 0.025, 0.002);
   for (Node* replica : list_replicas()) {
     EXPECT_THAT(list_methods(replica->get_endpoint().get_statistics()),
                 ::testing::Not(::testing::Contains(detail::kGetShardMapMethod)));
