@@ -47,7 +47,7 @@ Not tried: a server that drops a repeated HELLO which arrived before its latest 
 
 ## Cost
 
-- After a lasting overload of a server, a lost datagram is repeated up to 2 s late, and after at most [half of the call's timeout](bugs/lost-request-after-late-answers.md). After a single stall, it waits for at most 200 ms and a quarter of the timeout.
+- After a lasting overload of a server, a lost datagram is repeated up to 2 s late, and after at most [half of the call's timeout](bugs/lost-request-after-late-answers.md) unless calls expired in it. After a single stall, it waits for at most 200 ms and a quarter of the timeout.
 - A sharded session reconnects to a returning backup up to 1.5 s later.
 - After a handshake with a distant server, the next lost HELLO to a near one is repeated after up to 32 ms instead of 2 ms.
 - `crpc-simulate-control` meets all targets in 252 of 280 scenarios before and after, on 20 fresh seeds.

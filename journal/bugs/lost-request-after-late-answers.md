@@ -16,7 +16,14 @@ Reading the code showed three related mistakes:
 The wait counts from the start of the probe timeout, and is checked every 32 ms. A connection without a call still waits for up to 2 s. The script's calls now succeed in 500 ms, and in 50 ms on the shard.
 After handlers of 100 to 600 ms, the failover from a killed server to a second address takes 1.0 to 1.8 s, as before the backoff, instead of 2.0 s.
 
-**Cost.** If a server's queue exceeds half of the timeout, each call draws up to two probes before it expires. `NearlySaturatedServerRecoversFromAPause`, `SlowReplicasRecoverFromAHandover` and
-`ThousandClientsConnectAndOutlastAPause` pass with unchanged limits.
+**The first version brought the collapse back,** although all tests passed. With timeouts of 100 or 300 ms instead of 1 s, the load of `ThousandClientsConnectAndOutlastAPause` had no successful call in 32 s:
+probes and HELLOs that fit in such a timeout overload the server. The limits therefore no longer apply once a late answer follows a call's timeout, which shows a server that is alive and overloaded.
+On two seeds and with timeouts from 30 ms to 1 s, that load now recovers in the same 2 s interval as without the limits. With 100 and 200 ms, the first interval of the recovery has 19 to 42% less goodput.
+With 300 ms and six seeds, nearly all calls fail for 4 to 5 s after a pause of 500 ms, and a few for 2 s more.
 
-**Tests.** `LateAnswerTest.*`. All five fail without the fix.
+**Cost.** If a server's queue exceeds half of the timeout, each call draws up to two probes until one expires.
+
+**What remains.** After an overload in which a client's calls expired, a lost datagram can still fail a call of that client, until its first prompt answer or for at most 10 s.
+The client cannot tell that the overload has ended without sending, and a collapse is worse than a slow recovery.
+
+**Tests.** `LateAnswerTest.*`, and `SlowServer.ThousandClientsWithAShortTimeoutConnectAndOutlastAPause` for the collapse.

@@ -150,6 +150,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   }
   /// Returns the error of a call whose deadline has passed.
   CallError record_timeout(const Call& call) {
+    context_.answer_delays.record_call_timeout(get_route().address, call.deadline);
     if (link_) return link_->record_timeout(call);
     peer_.health.record_demand(call.deadline);
     liveness_.record_call_timeout(call.deadline - call.submit_time);

@@ -32,6 +32,9 @@ class AnswerDelayLog {
     Duration server_duration{};
     /// A datagram that left after one late answer has drawn another, so the cause is no single stall.
     bool is_lasting = false;
+    /// The delay is lasting, and a call had expired shortly before the latest answer. Probes and HELLOs that
+    /// fit in the calls' timeouts would then keep the server overloaded.
+    bool is_overloaded = false;
   };
 
   /// `server` has answered a datagram at `now`, `delay` later than it could have without queues.
@@ -50,6 +53,12 @@ class AnswerDelayLog {
     record_answer(server, delay, delay, now);
   }
 
+  /// A call to `server` has expired at `deadline`.
+  void record_call_timeout(const Address& server, TimePoint deadline) {
+    if (const auto entry = entries_.find(server); entry != entries_.end())
+      entry->second.overload_end_time = deadline + kOverloadDuration;
+  }
+
   /// Returns the `delay` of the latest record_handshake_answer, for any server.
   Duration get_handshake_delay() const { return handshake_delay_; }
   /// Returns zero unless the latest answer of `server` was late and is recent.
@@ -64,6 +73,8 @@ class AnswerDelayLog {
   /// A delay applies for this many times as long as the answers have been late, up to kMaxLifetime.
   static constexpr int kLifetimeFactor = 4;
   static constexpr Duration kMaxLifetime = std::chrono::seconds(10);
+  /// A late answer within this time after a call's timeout shows an overload.
+  static constexpr Duration kOverloadDuration = 2 * kMaxDelay;
 
   struct Entry {
     Delay delay;
@@ -71,6 +82,7 @@ class AnswerDelayLog {
     TimePoint first_answer_time;
     TimePoint last_answer_time;
     TimePoint expiry_time;
+    TimePoint overload_end_time{};
   };
 
   void record_late_answer(const Address& server, Duration delay, Duration server_delay, TimePoint now) {
@@ -80,7 +92,9 @@ class AnswerDelayLog {
       purge_time_ = now + kMaxLifetime;
     }
     Entry& entry = entries_.try_emplace(server, Entry{{}, now, now, now}).first->second;
-    entry.delay = {delay, std::min(server_delay, delay), now - delay >= entry.first_answer_time};
+    const bool is_lasting = now - delay >= entry.first_answer_time;
+    entry.delay = {delay, std::min(server_delay, delay), is_lasting,
+                   is_lasting && now < entry.overload_end_time};
     entry.last_answer_time = now;
     entry.expiry_time =
         now + std::min(kLifetimeFactor * (now - entry.first_answer_time + delay), kMaxLifetime);

@@ -126,10 +126,11 @@ Duration Handshake::add_jitter(Duration interval) const {
 
 void Handshake::defer_hello(Duration call_timeout, TimePoint receive_horizon, TimePoint now) {
   if (!has_unanswered_hello()) return;
-  const Duration deferral =
-      context_.answer_delays.find_delay(route_.address, now).compute_deferral(unanswered_count_);
+  const AnswerDelayLog::Delay delay = context_.answer_delays.find_delay(route_.address, now);
+  Duration deferral = delay.compute_deferral(unanswered_count_);
   // The cause of the delay may have ended, so the call must survive two lost HELLOs.
-  const TimePoint end_time = last_hello_time_ + add_jitter(std::min(deferral, call_timeout / 4));
+  if (!delay.is_overloaded) deferral = std::min(deferral, call_timeout / 4);
+  const TimePoint end_time = last_hello_time_ + add_jitter(deferral);
   if (end_time <= receive_horizon) return;
   const TimePoint time = std::min(end_time, now + AnswerDelayLog::kRecheckInterval);
   silence_duration_ += time - std::exchange(hello_time_, time);

@@ -95,7 +95,7 @@ void Liveness::defer_probe(const Address& server, bool has_live_call, Duration r
   // half and three quarters of its timeout. Only a lasting queue in the server justifies the half.
   const Duration max_wait = std::min(recovery_->get_max_wait(), ready_call_timeout / 4);
   Duration max_deferral = delay.is_lasting ? 2 * delay.server_duration : Duration::zero();
-  if (has_live_call && max_deferral > max_wait)
+  if (has_live_call && !delay.is_overloaded && max_deferral > max_wait)
     max_deferral = std::min(max_deferral, recovery_->get_probe_count() == 0 ? 2 * max_wait : max_wait);
   // Further packets do not postpone the probe, or a steady caller would never find the server silent.
   const TimePoint time =

@@ -49,6 +49,13 @@ TEST_F(LateAnswerTest, CallSurvivesTwoLostHellos) {
   EXPECT_EQ(remaining_drop_count, 0);
 }
 
+TEST_F(LateAnswerTest, TimeoutWithoutALaterAnswerDoesNotDeferProbesFurther) {
+  drop_client_datagrams(1000);
+  ASSERT_EQ(run_call(kEcho, "", {.timeout = 200ms}).status, Status::kTimeout);
+  drop_client_datagrams(1);
+  EXPECT_THAT(run_call(kEcho, "text", {.timeout = 200ms}), HasResponse("text"));
+}
+
 TEST_F(LateAnswerTest, SteadyCallsDoNotPostponeTheProbe) {
   drop_client_datagrams(1000);
   const std::uint64_t earlier_count = get_client_statistics().probes_sent;
