@@ -16,7 +16,7 @@ because the primary compares that number with its own active connections.
 | A limit on outstanding requests | Not built. Requests to dead replicas would hold it. |
 | **Intervals that grow with the number of their users** | Chosen. A watch waits for 8 ms per watched shard, so one is always outstanding and the total rate is constant. Ticks and attempts are 20 us per active connection apart. |
 
-The cost: with over 25 stalled shards, a backup's reason for a refusal and the report of a cut-off client arrive later.
+The cost: with over 25 stalled shards, a backup's reason for a refusal arrives later. The first version also delayed [takeovers](bugs/restarted-backups-delay-takeover.md) and [the report of a cut-off client](bugs/watched-shards-delay-handover.md).
 
 ## No periodic map
 

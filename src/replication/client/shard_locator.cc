@@ -18,11 +18,16 @@ constexpr Duration kWatchDuration = std::chrono::milliseconds(200);
 /// A request that has no answer this long after its wait has failed.
 constexpr Duration kRequestTimeout = std::chrono::seconds(1);
 constexpr Duration kFailedWatchBackoff = std::chrono::milliseconds(20);
+/// Each watch that ends early multiplies the interval before the next by this, up to that of the budget.
+constexpr int kEarlyEndBackoffFactor = 4;
 /// The shard's replicas may all have moved if none has reported a serving primary for this many watches.
 constexpr int kWatchesBeforeSearch = 2;
 /// Searches are half of the stall apart, within these bounds, because all clients ask the same few seeds.
 constexpr Duration kMinSearchInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxSearchInterval = std::chrono::seconds(1);
+/// While no backup is reachable, the budget delays each of the first two searches by at most this. The first
+/// may only make a seed refresh its records.
+constexpr Duration kMaxFirstSearchDelay = std::chrono::seconds(2);
 /// A client that connects to many shards at once waits behind its own handshakes, and those of other clients.
 /// A watch would add two handshakes to each.
 constexpr Duration kWatchDelayPerConnectingShard = std::chrono::milliseconds(10);
@@ -40,6 +45,13 @@ constexpr crpc::detail::CallError kBackupSilent{Status::kSessionReset, {"the sha
 
 crpc::detail::Peer& get_session_peer(const Session& session) {
   return *static_cast<crpc::detail::ClientSession&>(session.get_backend()).peer;
+}
+
+/// True if the replica of `session` has acked a datagram that was sent at `time` or later.
+bool has_ack_since(const Session& session, TimePoint time) {
+  crpc::detail::ClientConnection* const connection = get_session_peer(session).connection;
+  const crpc::detail::ConnectionLink* const link = connection != nullptr ? connection->find_link() : nullptr;
+  return link != nullptr && link->recovery.get_acked_send_time() >= time;
 }
 
 }  // namespace
@@ -124,38 +136,60 @@ crpc::detail::ClientConnection* ShardLocator::find_primary_connection() const {
 }
 
 void ShardLocator::add_connecting_listeners(int count) {
-  const bool was_connecting = connecting_listener_count_ > 0;
   connecting_listener_count_ += count;
-  if (was_connecting != (connecting_listener_count_ > 0))
-    *directory_->connecting_count += was_connecting ? -1 : 1;
+  update_connecting_count();
+}
+
+// A shard that is down would otherwise postpone the watches of the others for as long as it has calls.
+void ShardLocator::update_connecting_count() {
+  const bool is_connecting = connecting_listener_count_ > 0 && (!location_ || stalled_listeners_.empty());
+  if (std::exchange(is_connecting_, is_connecting) != is_connecting)
+    *directory_->connecting_count += is_connecting ? 1 : -1;
 }
 
 Duration ShardLocator::get_connecting_delay() const {
-  return location_ ? (*directory_->connecting_count - 1) * kWatchDelayPerConnectingShard : Duration::zero();
+  const int other_count = *directory_->connecting_count - (is_connecting_ ? 1 : 0);
+  return location_ ? other_count * kWatchDelayPerConnectingShard : Duration::zero();
 }
 
 void ShardLocator::start_stall(Listener& listener, TimePoint stall_time) {
   if (crpc::detail::is_linked<StallTag>(listener)) return;
-  if (stalled_listeners_.empty()) schedule_step(TimePoint{});
+  if (stalled_listeners_.empty()) {
+    schedule_step(TimePoint{});
+    for (auto& entry : replicas_) entry.second.early_end_count = 0;
+  }
   listener.stall_start_time_ = stall_time;
   stalled_listeners_.push_back(listener);
   watch_share_.set_active(true);
+  update_connecting_count();
 }
 
 void ShardLocator::end_stall(Listener& listener) {
   if (!crpc::detail::is_linked<StallTag>(listener)) return;
   crpc::detail::unlink_element<StallTag>(listener);
   if (stalled_listeners_.empty() && timer_ && timer_->first != TimePoint{}) cancel_step();
-  const auto has_cut_off_watch = [](const auto& entry) { return entry.second.cut_off_watch_id.has_value(); };
+  const auto has_cut_off_watch = [](const auto& entry) {
+    return entry.second.long_watch && entry.second.long_watch->reports_cut_off;
+  };
   if (stalled_listeners_.empty() && std::ranges::any_of(replicas_, has_cut_off_watch))
     schedule_step(TimePoint{});
   update_watch_share();
+  update_connecting_count();
 }
 
 void ShardLocator::cancel_stale_watches() {
   for (auto& [address, replica] : replicas_) {
-    if (replica.cut_off_watch_id && std::ranges::none_of(stalled_listeners_, &Listener::is_cut_off))
-      replica.session.cancel(*std::exchange(replica.cut_off_watch_id, std::nullopt));
+    if (!replica.long_watch) continue;
+    const LongWatch watch = *replica.long_watch;
+    if (watch.reports_cut_off == std::ranges::any_of(stalled_listeners_, &Listener::is_cut_off)) continue;
+    if (!watch.reports_cut_off) {
+      // A watch of the usual duration would be renewed at this time.
+      if (loop_.get_time() < watch.send_time + kWatchDuration) continue;
+      replica.is_reachable &= has_ack_since(replica.session, watch.send_time);
+      if (!replica.is_reachable) continue;
+    }
+    replica.long_watch.reset();
+    replica.session.cancel(watch.id);
   }
 }
 
@@ -205,19 +239,29 @@ void ShardLocator::close_silent_connections(TimePoint now) {
   }
 }
 
+bool ShardLocator::has_reachable_backup() const {
+  return std::ranges::any_of(location_->replicas, [this](const Address& address) {
+    const auto entry = replicas_.find(address);
+    return address != location_->primary && (entry == replicas_.end() || entry->second.is_reachable);
+  });
+}
+
 TimePoint ShardLocator::watch_shard(TimePoint now) {
   const TimePoint stall_time = stalled_listeners_.front().stall_start_time_;
   const Duration watch_duration = get_budget().scale_request_interval(kWatchDuration);
+  const Duration max_search_delay =
+      location_ && !has_reachable_backup() ? kMaxFirstSearchDelay : Duration::max();
   const auto get_search_time = [&] {
     if (!location_) return search_time_;
-    return std::max(search_time_, std::max(stall_time, answer_time_) + kWatchesBeforeSearch * watch_duration);
+    return std::max(search_time_, std::max(stall_time, answer_time_) +
+                                      std::min(kWatchesBeforeSearch * watch_duration, max_search_delay));
   };
   // A slow primary has not moved, and further connections would only add to its load and that of the seeds.
   const bool is_slow = location_ && std::ranges::all_of(stalled_listeners_, &Listener::is_primary_slow);
   if (is_slow) answer_time_ = now;
   if (now >= get_search_time()) {
-    const Duration min_interval =
-        get_budget().scale_request_interval({}) / (location_ ? 1 : kLookupsPerWatch);
+    Duration min_interval = get_budget().scale_request_interval({}) / (location_ ? 1 : kLookupsPerWatch);
+    if (now < stall_time + 2 * kMaxFirstSearchDelay) min_interval = std::min(min_interval, max_search_delay);
     search_time_ = now + std::max(std::clamp((now - stall_time) / 2, kMinSearchInterval, kMaxSearchInterval),
                                   min_interval);
     ask_other_replicas();
@@ -234,6 +278,9 @@ TimePoint ShardLocator::watch_shard(TimePoint now) {
   }
   for (const auto& [address, replica] : replicas_) {
     if (replica.request_time > now) next_time = std::min(next_time, replica.request_time);
+    if (!replica.long_watch || replica.long_watch->reports_cut_off || !replica.is_reachable) continue;
+    const TimePoint check_time = replica.long_watch->send_time + kWatchDuration;
+    next_time = std::min(next_time, check_time > now ? check_time : now + kWatchDuration);
   }
   return std::min(next_time, get_search_time());
 }
@@ -280,8 +327,13 @@ void ShardLocator::ask_replica(const Address& address, Duration max_wait) {
   const TimePoint now = loop_.get_time();
   if (replica == nullptr || now < replica->request_time) return;
   // A request to an unreachable replica arrives once the network has healed, perhaps for the primary too.
+  // A long watch stays at the replica for long enough to move that primary, so it requires recent proof.
+  const bool is_long = max_wait > kWatchDuration;
+  const bool may_report =
+      replica->is_reachable &&
+      (!is_long || has_ack_since(replica->session, stalled_listeners_.front().stall_start_time_));
   const auto silent_count = static_cast<std::uint32_t>(
-      replica->is_reachable ? std::ranges::count_if(stalled_listeners_, &Listener::is_cut_off) : 0);
+      may_report ? std::ranges::count_if(stalled_listeners_, &Listener::is_cut_off) : 0);
   const ShardMapRequest request{
       .service = directory_->service,
       .shard_index = shard_index_,
@@ -295,14 +347,11 @@ void ShardLocator::ask_replica(const Address& address, Duration max_wait) {
     const bool is_cancelled = result.status == Status::kCancelled;
     if (!is_cancelled) self.handle_response(address, result, true);
     if (const auto entry = self.replicas_.find(address); entry != self.replicas_.end()) {
-      // A watch that has lasted its whole wait is renewed at once.
-      const Duration interval = result.is_ok() && max_wait > Duration::zero()
-                                    ? max_wait
-                                    : self.get_budget().scale_request_interval(
-                                          result.is_ok() ? kWatchDuration : kFailedWatchBackoff);
-      entry->second.request_time =
-          is_cancelled || self.location_->epoch != known_epoch ? now : now + interval;
-      entry->second.cut_off_watch_id.reset();
+      Replica& replica = entry->second;
+      replica.request_time = now;
+      if (!is_cancelled && self.location_->epoch == known_epoch)
+        replica.request_time += self.compute_request_interval(replica, now, max_wait, result.is_ok());
+      replica.long_watch.reset();
     }
     self.update_watch_share();
     if (!self.stalled_listeners_.empty()) self.schedule_step(TimePoint{});
@@ -310,11 +359,29 @@ void ShardLocator::ask_replica(const Address& address, Duration max_wait) {
   replica->request_time = TimePoint::max();
   try {
     const CallId id = send_request(replica->session, request, /*wait_for_ready=*/true, handle_result);
-    if (silent_count > 0 && max_wait > kWatchDuration) replica->cut_off_watch_id = id;
+    if (is_long && replica->request_time == TimePoint::max())
+      replica->long_watch = LongWatch{id, now, silent_count > 0};
   } catch (const std::bad_alloc&) {
     replica->request_time = now;
     throw;
   }
+}
+
+// The shard has no watch at `replica` from an early end until the next request. A restart of the replica
+// causes one or two early ends, so only a longer series waits for the budget.
+Duration ShardLocator::compute_request_interval(Replica& replica, TimePoint send_time, Duration max_wait,
+                                                bool is_ok) {
+  Duration interval = is_ok ? kWatchDuration : kFailedWatchBackoff;
+  const Duration max_interval = get_budget().scale_request_interval(interval);
+  if (max_wait == Duration::zero()) return max_interval;
+  if (loop_.get_time() - send_time >= max_wait / 2) {
+    replica.early_end_count = 0;
+    return interval;
+  }
+  for (int count = 0; count < replica.early_end_count && interval < max_interval; ++count)
+    interval *= kEarlyEndBackoffFactor;
+  ++replica.early_end_count;
+  return std::min(interval, max_interval);
 }
 
 // Each search takes the next seeds, and replicas of the next shard.
@@ -361,7 +428,8 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
                                directory_->make_service_name(shard_index_), address.to_string(), cause));
   };
   const auto entry = replicas_.find(address);
-  if (entry != replicas_.end()) entry->second.is_reachable = result.is_ok();
+  if (entry != replicas_.end())
+    entry->second.is_reachable = result.is_ok() || result.status == Status::kServerRestarted;
   if (!result.is_ok()) {
     if (entry != replicas_.end() && entry->second.session) {
       entry->second.has_failed = true;
@@ -416,7 +484,7 @@ void ShardLocator::apply_location(const ShardLocation& location) {
   hasten_refresh(kReconnectDelay);
   if (!has_new_primary) return;
   // The replicas answer the watches of an earlier epoch by themselves.
-  for (auto& entry : replicas_) entry.second.cut_off_watch_id.reset();
+  for (auto& entry : replicas_) entry.second.long_watch.reset();
   for (Listener& listener : listeners_) listener.handle_new_primary();
 }
 

@@ -83,7 +83,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
 
   /// Counts the listeners whose calls wait for a new connection that has met no error.
   void add_connecting_listeners(int count);
-  /// Returns how long such a listener postpones its stall: the longer the more shards have one.
+  /// Returns how long such a listener postpones its stall: the longer the more shards have one, and are not
+  /// watched yet.
   Duration get_connecting_delay() const;
 
   /// While any listener is stalled, each backup has one request, which it answers once it knows a higher
@@ -94,16 +95,23 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   void record_use(TimePoint now);
 
  private:
+  /// An outstanding watch that the budget has prolonged, so that its report can become outdated.
+  struct LongWatch {
+    CallId id = 0;
+    TimePoint send_time;
+    bool reports_cut_off = false;
+  };
   struct Replica {
     Session session;
     /// Of the next request, or TimePoint::max() while one is outstanding.
     TimePoint request_time;
     /// A request has failed since the latest step.
     bool has_failed = false;
-    /// False from the failure of a request until the next response.
+    /// False from a request that the replica has not answered or acked until the next response.
     bool is_reachable = true;
-    /// The outstanding watch, if it reports cut-off listeners for longer than a primary tolerates them.
-    std::optional<CallId> cut_off_watch_id;
+    /// The consecutive watches of this stall that have ended early.
+    int early_end_count = 0;
+    std::optional<LongWatch> long_watch;
   };
 
   ClusterView& get_cluster() const { return *directory_->cluster; }
@@ -115,10 +123,13 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   void schedule_step(TimePoint time);
   void cancel_step();
   void run_step();
+  /// Requires a location. A backup that has had no request counts as reachable.
+  bool has_reachable_backup() const;
   /// Requires a stalled listener. Returns when it is next due.
   TimePoint watch_shard(TimePoint now);
   void update_watch_share();
-  /// Cancels each `cut_off_watch_id` if no listener is cut off any more.
+  void update_connecting_count();
+  /// Cancels each `long_watch` whose report of cut-off listeners is outdated.
   void cancel_stale_watches();
   /// Makes the next refresh due after a random time of up to `max_delay`, or earlier.
   void hasten_refresh(Duration max_delay);
@@ -128,6 +139,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   void close_silent_connections(TimePoint now);
   void ask_other_replicas();
   void ask_replica(const Address& address, Duration max_wait);
+  /// The request that ask_replica sent at `send_time` has ended. Returns the time until the next, from then.
+  Duration compute_request_interval(Replica& replica, TimePoint send_time, Duration max_wait, bool is_ok);
   CallId send_request(const Session& session, const ShardMapRequest& request, bool wait_for_ready,
                       std::function<void(ShardLocator&, const CallResult&)> handler);
   void handle_response(const Address& address, const CallResult& result, bool is_watch);
@@ -152,6 +165,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   TimePoint refresh_time_ = TimePoint::max();
   std::size_t search_count_ = 0;
   int connecting_listener_count_ = 0;
+  /// The directory's `connecting_count` includes this shard.
+  bool is_connecting_ = false;
   bool has_had_opening_ = false;
   /// The latest opening has not stated the location, so the next refresh does not wait for the budget.
   bool is_location_unconfirmed_ = false;

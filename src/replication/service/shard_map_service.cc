@@ -105,7 +105,7 @@ std::uint64_t ShardMapService::count_cut_off_clients() {
   std::uint64_t count = 0;
   for (auto position = waiting_requests_.begin(); position != waiting_requests_.end();) {
     WaitingRequest& request = position->second;
-    if (request.silent_connection_count > 0 && request.call.is_cancelled()) {
+    if (request.call.is_cancelled()) {
       answer_request(request.call, initial_record_.shard_index);
       position = waiting_requests_.erase(position);
     } else {

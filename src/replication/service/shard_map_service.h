@@ -25,7 +25,7 @@ class ShardMapService {
   void poll();
   /// Answers all requests, now and later, without a wait.
   void stop_waiting();
-  /// Counts the connections to which the primary is silent, as the waiting requests state them. Answers those
+  /// Counts the connections to which the primary is silent, as the waiting requests state them. Answers all
   /// that their clients have cancelled, which do not count.
   std::uint64_t count_cut_off_clients();
 
