@@ -216,7 +216,9 @@ TEST_F(WatchTest, DeadReplicaGetsFewDatagrams) {
       expect_success(submit_command(session));
       simulation_.run_for(1s);
     }
-    EXPECT_LT(*datagram_count, 150) << is_primary;
+    // On 20 seeds, a backup gets 53 to 106 datagrams. A primary gets 65 to 71, or 74 to 81 if its silent
+    // connection stays open.
+    EXPECT_LT(*datagram_count, is_primary ? 75 : 125) << is_primary;
     replica.start();
     wait_until_healthy();
   }
