@@ -98,6 +98,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Stale watches made healthy primaries hand over](stale-watches-cause-handovers.md)
 - [A client that watched many shards learned of a takeover seconds late](restarted-backups-delay-takeover.md)
 - [A client that watched many shards reported an unreachable primary seconds late](watched-shards-delay-handover.md)
+- [The backoff of a standby connection delayed the application's own calls](standby-backoff-delays-application-calls.md)
 - [Two handover rules undid each other every 6 s](handover-rules-alternate.md)
 - [Commands of 15 to 21 ms counted as stalls](short-operations-raise-election-timeout.md)
 - [A creation counted a vote for the former cluster](creation-uses-vote-for-former-cluster.md)

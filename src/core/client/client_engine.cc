@@ -176,11 +176,25 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
          submission.stream_role == StreamRole::kNone;
 }
 
+// The application's sessions to a replica share their peer with the requests for the shard's map.
+void ClientEngine::update_standby_state(Peer& peer, MethodId method, TimePoint now) {
+  if (is_control_method(method)) {
+    peer.is_standby |= is_long_poll(method) && !peer.resolver;
+    return;
+  }
+  peer.has_had_application_call = true;
+  if (!std::exchange(peer.is_standby, false) || peer.connection == nullptr) return;
+  if (peer.connection->is_awaiting_answer()) peer.connection->get_handshake().drop_min_backoff(now);
+  connections_.schedule_peer(peer, now);
+}
+
 [[gnu::noinline]] void ClientEngine::queue_call(const NewCall& call) {
   const Submission& submission = call.submission;
   CRPC_ASSERT(call.options.metadata.get_bytes().size() <= kMaxEncodedMetadataBytes);
   const ClientConnection* connection = call.session.peer->connection;
   const TimePoint now = context_.clock->get_recent_time();
+  if (!call.session.peer->has_had_application_call) [[unlikely]]
+    update_standby_state(*call.session.peer, submission.method, now);
   const bool is_due =
       connection != nullptr && (connection->wake_time <= now || connections_.is_receiving(*connection));
   if (Peer& peer = *call.session.peer; connections_.is_peer_down(peer) && !call.options.wait_for_ready &&
@@ -195,7 +209,6 @@ CallId ClientEngine::submit_call(ClientSession& owner, const Submission& submiss
                                           compute_deadline(call.options, call.submit_time)});
     return;
   }
-  if (is_long_poll(submission.method) && !call.session.peer->resolver) call.session.peer->is_standby = true;
   if (is_due && connection->has_sendable_calls()) ++overflow_count_;
   queues_.set_shared(is_queue_shared());
   if (!is_queue_shared()) unshared_peer_id_ = call.session.peer->id;

@@ -97,6 +97,7 @@ class ClientEngine {
                     const Submission& submission) const;
   /// The slow part of submit_call.
   void queue_call(const NewCall& call);
+  void update_standby_state(Peer& peer, MethodId method, TimePoint now);
   bool expire_calls(TimePoint now);
   static bool is_answering(const Peer& peer) {
     return peer.connection != nullptr && peer.connection->is_server_answering();

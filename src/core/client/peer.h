@@ -292,8 +292,10 @@ struct Peer {
   KeyScope key_scope = KeyScope::kAllKeys;
   /// Of its next connection.
   ResumptionRole resumption_role = ResumptionRole::kNone;
-  /// It has queued a request for a shard's map. Its connections then back off further from a silent server.
+  /// It has queued a request for a shard's map, and no call of the application. Its connections then back
+  /// off further from a silent server.
   bool is_standby = false;
+  bool has_had_application_call = false;
   /// Of the server of the latest connection. It is set before any call is queued.
   std::shared_ptr<PeerStatistics> statistics;
 };

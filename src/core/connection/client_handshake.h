@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "core/client/call.h"
 #include "core/connection/key_exchange.h"
@@ -60,6 +62,12 @@ class Handshake {
   /// The next HELLO is due. Moves it past `receive_horizon` if the answer to the latest may just be late.
   /// `call_timeout` is that of a call that waits for the connection.
   void defer_hello(Duration call_timeout, TimePoint receive_horizon, TimePoint now);
+  /// Makes the next HELLO due as without the `min_backoff` of send_hello, unless the server has postponed it.
+  void drop_min_backoff(TimePoint now) {
+    if (!has_unanswered_hello() || is_postponed()) return;
+    const TimePoint time = std::min(hello_time_, std::max(now, last_hello_time_ + backoff_));
+    silence_duration_ += time - std::exchange(hello_time_, time);
+  }
   /// Records the delay of an authentic answer to this attempt, which echoes `timestamp_us`.
   void record_answer_delay(std::uint32_t timestamp_us, TimePoint arrival_time);
   /// Returns the key of the next HELLO.

@@ -1,5 +1,7 @@
 // See journal/bugs/reconnections-collapse-a-shard.md.
 
+#include "crpc/builtin_methods.h"
+#include "replication/wire/client_methods.h"
 #include "unit/replication/client/sharded_fixture.h"
 
 namespace crpc::replication::test {
@@ -47,6 +49,33 @@ TEST_F(ShardCollapseTest, StoppedBackupGetsFewDatagrams) {
   const Statistics& statistics = workload.get_clients().front()->get_endpoint().get_statistics();
   EXPECT_GT(statistics.calls_succeeded, 100U);
   EXPECT_LT(statistics.hellos_sent + statistics.route_probes_sent + statistics.probes_sent, 60U);
+}
+
+// See journal/bugs/standby-backoff-delays-application-calls.md.
+TEST_F(ShardCollapseTest, ApplicationCallDoesNotShareTheBackoffOfAStandbyConnection) {
+  start_cluster();
+  Node& backup = *list_replicas().back();
+  const CallOptions options{.timeout = 60s, .wait_for_ready = true};
+  for (const Duration outage : {0ms, 100ms, 3000ms, 3400ms}) {
+    client_.restart();
+    backup.crash();
+    const Session standby_session = client_.open_session(backup);
+    const auto request_map = [&] {
+      standby_session.call(detail::kGetShardMapMethod, ByteView{}, options, [](const CallResult&) {});
+    };
+    request_map();
+    simulation_.run_for(5s);
+    std::optional<CallResult> result;
+    const Session session = client_.open_session(backup);
+    session.call(kPingMethod, ByteView{}, options, [&](const CallResult& value) { result = value; });
+    request_map();
+    simulation_.run_for(outage);
+    backup.start();
+    const TimePoint start_time = simulation_.get_time();
+    EXPECT_EQ(wait_for_result(result).status, Status::kOk);
+    EXPECT_LT((simulation_.get_time() - start_time) / 1ms, 100) << outage / 1ms;
+    wait_until_healthy();
+  }
 }
 
 }  // namespace
