@@ -102,6 +102,8 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Two handover rules undid each other every 6 s](handover-rules-alternate.md)
 - [Commands of 15 to 21 ms counted as stalls](short-operations-raise-election-timeout.md)
 - [A creation counted a vote for the former cluster](creation-uses-vote-for-former-cluster.md)
+- [A recovery never completed, because it kept the record's commit position](repeated-recovery-keeps-commit-position.md)
+- [The tool missed the best copy, although a replica was talking to it](recover-misses-a-replica-that-only-answers.md)
 - [A moved primary wrote entry version 2 while a member ran version 0.2.0](moved-primary-writes-format-2.md)
 - [A new sharded session was bound to a cluster that no longer existed](new-session-inherits-former-cluster.md)
 - [A session per call opened a connection for most calls](session-per-request-reconnects.md)

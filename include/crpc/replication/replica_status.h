@@ -69,7 +69,7 @@ struct ReplicaStatus {
   ClusterId cluster_id = 0;
   /// The newest that it has read. The store may have lost that one.
   std::optional<ShardRecord> record;
-  /// The processes of its shard that have recently asked it for a vote.
+  /// The processes of its shard that have recently asked it for a vote, or sent it one.
   std::vector<Address> recent_peers;
   /// A confirmed update that a client has found missing, until a recovery accepts that loss. Otherwise empty.
   std::string reported_loss;

@@ -378,6 +378,7 @@ class Consensus::Implementation {
     primary_->handle_report(header.sender, std::move(report));
   }
   void apply_response(const MessageHeader& header, VoteResponse vote) {
+    recent_peers_.add_peer(header.sender.address);
     if (get_role() == ConsensusRole::kBackup) election_.handle_vote(header, std::move(vote), is_applying());
   }
   void apply_response(const MessageHeader& header, SealResponse seal) {

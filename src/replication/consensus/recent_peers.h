@@ -6,7 +6,8 @@
 
 namespace crpc::replication::detail::agreement {
 
-/// The processes that have recently asked for a vote. An outdated record may lack their addresses.
+/// The processes that have recently asked for a vote or sent one. An outdated record may lack their
+/// addresses.
 class RecentPeers {
  public:
   explicit RecentPeers(const ProcessState& process) : process_(process) {}

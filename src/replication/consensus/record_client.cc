@@ -56,7 +56,12 @@ void RecordClient::request_swap(const ShardRecord& expected, const ShardRecord& 
     // Any other process may have committed entries that a recovery has discarded.
     const bool is_trusted =
         contains_member(expected.members, process_.self.id) || expected.primary.id == process_.self.id;
-    const bool is_recovery = replacement.epoch != expected.epoch && replacement.members != expected.members;
+    // The only member of a recovered shard can be recovered again.
+    const bool is_repeated_recovery =
+        get_recovery_generation(replacement.epoch) != get_recovery_generation(expected.epoch) &&
+        std::ranges::count(replacement.members, MemberId{0}, &Member::id) == 2;
+    const bool is_recovery = is_repeated_recovery ||
+                             (replacement.epoch != expected.epoch && replacement.members != expected.members);
     LogPosition commit = is_recovery ? LogPosition{} : get_commit_position(expected);
     if (is_trusted && !is_recovery)
       commit = std::max(commit, process_.log.get_position(process_.log.get_commit_index()));

@@ -412,6 +412,37 @@ TEST_F(ShardRecoveryTest, EmptiedStoreIsAnErrorThatRecoveryRepairs) {
   EXPECT_EQ(get_status(kA).store_error, "");
 }
 
+// See journal/bugs/repeated-recovery-keeps-commit-position.md.
+TEST_F(ShardRecoveryTest, RecoveryOfTheOnlyMemberResetsTheCommitPosition) {
+  start_shard();
+  for (const std::size_t node_index : {kB, kC}) shard->kill_process(node_index);
+  run_for(seconds(1));
+  const auto recover_shard = [&] {
+    shard->expect_lossy_recovery();
+    EXPECT_EQ(get_consensus(kA).request_recovery(), "");
+    run_for(seconds(1));
+  };
+  recover_shard();
+  // As a restored record, whose commit position is in a history that this process has discarded.
+  ShardRecord record = shard->get_stored_record().value();
+  record.commit_epoch = record.epoch;
+  record.commit_index = 100;
+  shard->get_store().set_records(kService, {record});
+  run_for(seconds(2));
+  recover_shard();
+  EXPECT_EQ(shard->get_stored_record().value().commit_index, 0U);
+  for (const std::size_t node_index : {kB, kC}) shard->start_process(node_index);
+  expect_convergence();
+}
+
+// See journal/bugs/recover-misses-a-replica-that-only-answers.md.
+TEST_F(ShardRecoveryTest, StatusListsAPeerThatHasOnlyAnsweredAVoteRequest) {
+  start_shard();
+  shard->start_process(kD);
+  run_for(milliseconds(500));
+  EXPECT_THAT(get_status(kD).recent_peers, ::testing::Contains(get_node_address(kB)));
+}
+
 TEST_F(ShardRecoveryTest, NewRecordCreatesNoShardOverAnOldDirectory) {
   options.has_disks = true;
   start_shard();
