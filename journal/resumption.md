@@ -66,7 +66,7 @@ On 4 of 32 seeds a gap of 100 to 300 ms remained, in which a rare caller had los
 | 100,000 | Time to connect, s | 7.2, 6.3, and one run did not connect all | 1.6, 1.6, 1.7 | |
 
 **All three targets are missed.** With 600 connections, the first success alone takes 77 to 86 ms, and losses take the rest. In a profile of an earlier build with 7,500 connections per client thread, those threads were
-saturated while the new primary had under a third of that time. No function took over 5%, and libcrypto took 8%. The run with 7.7 s, and the 10,000 connections on this machine, were not traced.
+saturated while the new primary had under a third of that time. No function took over 5%, and libcrypto took 8%. The run with 7.7 s was not traced. [Later runs were](takeover-phases.md).
 `ManyConnectionsToASlowHostHaveAGapOfAtMost100Milliseconds` is the expected failure.
 
 ## What failed

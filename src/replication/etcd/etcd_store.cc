@@ -93,9 +93,12 @@ HttpRequest make_transaction(const StoreRequest& request) {
   }
   json success = reads;
   success.insert(success.begin(), make_write(key, encode_record(*request.replacement)));
+  // Calls wait for a takeover, and a member of etcd may have failed together with the primary.
+  const bool replaces_primary =
+      request.expected && request.expected->epoch > 0 && request.replacement->epoch > request.expected->epoch;
   return {kTransactionPath,
           json{{"compare", json::array({comparison})}, {"success", success}, {"failure", reads}}.dump(),
-          /*is_write=*/true};
+          /*is_write=*/true, /*is_urgent=*/replaces_primary};
 }
 
 /// `offset` counts the responses of a Txn from the end.

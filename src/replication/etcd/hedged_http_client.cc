@@ -235,7 +235,12 @@ class HedgedHttpClient::Loop {
         continue;
       }
       if (now >= request->next_attempt_time) {
-        if (const std::optional<std::size_t> index = select_server(*request)) start_attempt(request, *index);
+        const bool needs_two_copies =
+            request->http.is_urgent && request->attempt_count == 0 && servers_.size() > 1;
+        for (int copy_count = needs_two_copies ? 2 : 1; copy_count > 0; --copy_count) {
+          if (const std::optional<std::size_t> index = select_server(*request))
+            start_attempt(request, *index);
+        }
         request->next_attempt_time = now + get_attempt_interval(*request, now);
       }
       wake_time = std::min({wake_time, request->next_attempt_time, callers.front().deadline});

@@ -25,6 +25,8 @@ struct HttpRequest {
   /// An etcd member drops a write that it has forwarded to a dead leader, so only a new copy gets an answer
   /// after the election. It repeats or refuses a read, so a second copy of that would only add load.
   bool is_write = false;
+  /// It goes to two servers at once, because the server that answered last may be dead.
+  bool is_urgent = false;
 };
 
 /// Returns `origin` with the path "/", or nothing unless `origin` is SCHEME://HOST:PORT.

@@ -126,6 +126,22 @@ TEST(HedgedHttpClient, RepeatedSwapsShareOneScheduleOfCopies) {
   EXPECT_LE(count_copies(submit_swap), 30U);
 }
 
+// A completed request gets no further copy, so the second one cannot have waited for the hedge delay.
+TEST(HedgedHttpClient, SwapToTheNextEpochReachesTwoMembersAtOnce) {
+  std::array<SilentServer, 2> servers;
+  const auto store = replication::open_store(
+      fmt::format("etcd:{},{}", servers[0].get_address(), servers[1].get_address()), {.timeout = 60s});
+  ShardRecord record;
+  record.shard_count = 1;
+  record.addresses = make_shard_addresses(1).front();
+  record.epoch = 1;
+  ShardRecord replacement = record;
+  ++replacement.epoch;
+  store->compare_and_swap("bank", record, replacement, [](const auto&) {});
+  SilentServer::send_response(servers[0].receive_request("compare"), R"({"header":{"cluster_id":"1"}})");
+  EXPECT_NO_THROW(servers[1].receive_request("compare"));
+}
+
 // The earlier response may predate a write that the second caller knows.
 TEST(HedgedHttpClient, ResponseAnswersNoRequestThatWasPostedAfterItsCopyWasSent) {
   SilentServer server;
