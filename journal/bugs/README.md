@@ -318,6 +318,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A blocked connection kept a session's credits for as long as the handler blocked](blocked-connection-keeps-credits.md)
 - [With parallel connections, one blocked handler stopped all of a client's calls](blocked-first-connection.md)
 - [Untransmitted calls never left a blocked parallel connection](blocked-parallel-connection-keeps-calls.md)
+- [Deferred probes kept calls on a blocked connection](deferred-probes-delay-stuck-verdict.md)
 - [`exit` in a callback hung while another thread waited for the caller](exit-waits-for-blocked-thread.md)
 - [One long call reset a busy connection](false-poll-stall.md)
 - [Open: lone 4 MB calls were refused for 4 s beside a hung thread](hang-recovery-under-cpu-shortage.md)

@@ -372,7 +372,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (is_parallel() && take_parallel_retirement(*this, now)) start_retirement();
   const std::uint64_t callback_count = context_.callback_count;
   link_->run_timers(receive_horizon, now);
-  if (receive_horizon >= link_->recovery.get_probe_time())
+  if (receive_horizon >= link_->recovery.get_probe_time() && !is_stuck_verdict_pending())
     liveness_.defer_probe(link_->channel.address,
                           get_min_deadline() != TimePoint::max() || has_waiting_call(),
                           get_ready_call_timeout(peer_), receive_horizon, now);
@@ -435,6 +435,13 @@ bool ClientConnection::has_waiting_call() const {
   return link_->exchange.get_unsent_count() > 0 || link_->exchange.is_admission_paused() ||
          (takes_new_calls() &&
           (peer_.queued_count > 0 || peer_.health.get_demand_time() > link_->recovery.get_last_send_time()));
+}
+
+// One probe timeout starts the route search, and RouteSearch::kAttemptCount further ones show that the
+// server's thread is stuck. If they were deferred, the waiting calls would expire first.
+bool ClientConnection::is_stuck_verdict_pending() const {
+  return takes_new_calls() && has_waiting_call() && liveness_.has_timed_out() &&
+         (!peer_.routes.is_searching() || peer_.routes.would_server_accept_connection(link_->incarnation));
 }
 
 void ClientConnection::handle_probe_timeout(TimePoint now) {

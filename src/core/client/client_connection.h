@@ -194,6 +194,9 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void report_route_progress();
   /// True if a call waits for its first transmission on this connection.
   bool has_waiting_call() const;
+  /// True if calls wait for this connection, which has timed out, and its server answers route probes or has
+  /// not yet been sent one.
+  bool is_stuck_verdict_pending() const;
   void handle_probe_timeout(TimePoint now);
   /// Moves a silent connection to another route to its server, or leaves new calls to another connection.
   void handle_silence(TimePoint now);
