@@ -1,6 +1,6 @@
 # Where the time goes on a fleet
 
-[Where a call's time goes](where-a-calls-time-goes.md) is the counterpart for one machine.
+[Where a call's time goes](where-a-calls-time-goes.md) is the counterpart for one machine. [A fleet with default options](fleet-with-default-options.md#500-machines) has the same table for a later build.
 
 ## Questions
 
@@ -32,7 +32,7 @@ Packets pass through a user-space tunnel on each machine's own cores. Hosts diff
 | Default options, with the [fix for slow paths](bugs/entries-time-out-on-a-slow-path.md) | 423 | 327,662 | 95% of the calls within 25 s |
 | **`election_timeout` of 500 ms,** 8c0bdd55 | 1, 2, 3 | 11, 0, 866 | The table below |
 
-The slow hosts stall for longer than 50 ms, and [a takeover's reconnections then cause the next](bugs/reconnections-collapse-a-shard.md). That bug is open. The default runs also gave all clients the same
+The slow hosts stall for longer than 50 ms, and [a takeover's reconnections then cause the next](bugs/reconnections-collapse-a-shard.md). The default runs also gave all clients the same
 three seeds, and the others spread them over all shards; with 39 two-core servers that made no difference. On one-core servers no setting worked.
 
 ## The table
@@ -135,7 +135,7 @@ and a fifth of all clients' datagrams are probes. In the first run 6,265 calls w
 | [Clients overloaded slow shards with watches](bugs/watches-overload-slow-shards.md), fixed | ac38b415 ran 1.1M calls/s instead of 5.0M, with 81 requests for the shard map per 100 calls. One run. |
 | [Entries timed out on a slow path](bugs/entries-time-out-on-a-slow-path.md), fixed | Three runs before the fix failed 74,000 to 130,000 calls, and no client finished. Five after it failed 0 to 1,729. |
 | 1,170 replicas overloaded etcd with copies of their requests, [fixed](zone-failure.md) | On 100 machines three quarters of them exited at their start. 1,206 now start in 6 s. |
-| [Reconnections keep slow replicas overloaded](bugs/reconnections-collapse-a-shard.md), open | The failure of the defaults, above |
+| [Reconnections keep slow replicas overloaded](bugs/reconnections-collapse-a-shard.md), since fixed | The failure of the defaults, above |
 
 ## Loss on a fleet
 

@@ -29,6 +29,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)
 - [A backup behind a slow path stayed behind, and two of them stopped their shard](entries-time-out-on-a-slow-path.md)
 - [The reconnections of a takeover keep slow replicas overloaded](reconnections-collapse-a-shard.md)
+- [Clients that wait for a shard saturate its slow replicas (open)](waiting-clients-saturate-slow-replicas.md)
 - [After late answers, one lost datagram fails a call](lost-request-after-late-answers.md)
 - [Whether copies could start depended on the order of a clean stop](clean-stop-needs-recovery.md)
 - [A process with only a client's key joined a shard](client-key-joins-as-replica.md)
