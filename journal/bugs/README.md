@@ -30,7 +30,10 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A backup behind a slow path stayed behind, and two of them stopped their shard](entries-time-out-on-a-slow-path.md)
 - [The reconnections of a takeover keep slow replicas overloaded](reconnections-collapse-a-shard.md)
 - [Clients that wait for a shard saturate its slow replicas (open)](waiting-clients-saturate-slow-replicas.md)
-- [After late answers, one lost datagram fails a call](lost-request-after-late-answers.md)
+- [After late answers, one lost datagram fails a call (partly open)](lost-request-after-late-answers.md)
+- [`recover` misses a backup that has not timed out yet (open)](recover-misses-a-silent-backup.md)
+- [A former replica delays the search of a client with many watches (open)](former-replica-delays-search.md)
+- [Calls that wait outside the log end as `unknown` after both backups die (open)](waiting-calls-end-unknown.md)
 - [Whether copies could start depended on the order of a clean stop](clean-stop-needs-recovery.md)
 - [A process with only a client's key joined a shard](client-key-joins-as-replica.md)
 - [A command that no replica can allocate stops the shard (open)](command-bad-alloc-stops-shard.md)

@@ -26,4 +26,4 @@ With 300 ms and six seeds, nearly all calls fail for 4 to 5 s after a pause of 5
 **What remains.** After an overload in which a client's calls expired, a lost datagram can still fail a call of that client, until its first prompt answer or for at most 10 s.
 The client cannot tell that the overload has ended without sending, and a collapse is worse than a slow recovery.
 
-**Tests.** `LateAnswerTest.*`, and `SlowServer.ThousandClientsWithAShortTimeoutConnectAndOutlastAPause` for the collapse.
+**Tests.** `LateAnswerTest.*`, and `SlowServer.ThousandClientsWithAShortTimeoutConnectAndOutlastAPause` for the collapse. `KnownIssueLateAnswerTest.CallSurvivesALostRequestAfterAnOverload` shows what remains, with a call right after the last late answer. After an idle second, that call succeeds.
