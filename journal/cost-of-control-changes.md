@@ -1,6 +1,6 @@
 # The cost of the changes to probes, slots and elections
 
-This compares the release 363c3cb2 with later commits on benchmarks that those changes did not aim at. One regression is certain:
+This compares the release 363c3cb2 with later commits on benchmarks that those changes did not aim at. One regression was certain, and is fixed:
 [an incast into one client](#an-incast-into-one-client-overflows-its-queue). The p99 of 600 callers beside transfers may be 20% higher. No other difference exceeds the noise.
 
 ## Real sockets
@@ -94,4 +94,4 @@ In each of these scenarios, one client reads small responses from 300 servers th
 **Cause.** To fix [heavy loss](bugs/heavy-loss.md), faed80bd0 lets `CongestionController::compute_max_ack_gap` allow no ack gap under heavy loss if the server has fewer than 64 clients. Here each server has few clients, and the incast consists of the responses of other servers.
 
 **A narrower condition,** with `sample.client_count > 1` added, gives the figures of the last row too. With it, the drops of all 300 seeds stay below 0.8%, calls fail with five seeds, and all 490 tests of `control_test` pass, that of heavy loss included.
-It leaves the exemption in force for 2 to 63 clients that each read from hundreds of servers, which was not measured. The commits measured here do not have it.
+It leaves the exemption in force for 2 to 63 clients that each read from hundreds of servers, which was not measured. It is the fix, and `IncastIntoOneClientDropsFewDatagrams` its test; the commits measured here do not have it.

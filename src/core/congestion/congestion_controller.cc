@@ -430,8 +430,10 @@ double CongestionController::compute_max_ack_gap(const AckSample& sample) const 
   if (limited_rounds_ == 0) return 0;
   // Small calls outside an incast keep one datagram per round trip under a loss that comes without a queue.
   // So do those of clients that are too few to overflow a shallow queue with it.
+  // The incast of a server's only client consists of the responses of other servers.
   if (traffic_class_ == TrafficClass::kSmall &&
-      (!is_incast() || sample.client_count < kMinIncastClientCount) && get_heavy_loss_rate() > 0)
+      (!is_incast() || (sample.client_count > 1 && sample.client_count < kMinIncastClientCount)) &&
+      get_heavy_loss_rate() > 0)
     return 0;
   double client_count = sample.client_count;
   // A transfer waits for one gap per datagram, so it cannot afford to count clients that hardly use the link.

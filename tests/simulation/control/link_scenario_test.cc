@@ -1,6 +1,7 @@
 // The goals of control where the network is the limit, or changes.
 
 #include "simulation/control/goal_expectations.h"
+#include "simulation/control/simulator/families.h"
 
 namespace crpc::testing {
 namespace {
@@ -16,6 +17,12 @@ TEST(LinkScenario, TransfersAddLittleLatencyBehindADeepQueue) {
 
 TEST(LinkScenario, SmallCallsDoNotWaitForTheTransfersOfTheirOwnConnection) {
   expect_goals_to_be_met(make_isolation_scenario({.sender_count = 32, .shares_connection = true}));
+}
+
+// One client reads from 300 servers through a queue of 65 KB, whose first overflow looks like heavy loss.
+TEST(LinkScenario, IncastIntoOneClientDropsFewDatagrams) {
+  for (const std::uint64_t seed : {7115, 7446})
+    EXPECT_LT(score_scenario(draw_scenario("incast", seed)).drop_fraction, 0.02) << "seed " << seed;
 }
 
 TEST(LinkScenario, TransfersUseTheSpareRateOfAServerThatAsksForBatching) {
