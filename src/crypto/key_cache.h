@@ -6,6 +6,7 @@
 
 #include "crypto/aes_gcm_key.h"
 #include "util/prefetch.h"
+#include "util/tunable.h"
 
 namespace crpc::detail {
 
@@ -26,7 +27,7 @@ class KeyCache {
     return is_cached(key, hint) ? *entries_[hint] : expand_key(key, hint);
   }
   void prefetch_entry(std::uint32_t hint) const {
-    if (hint < entries_.size()) prefetch_for_read(entries_[hint].get(), sizeof(AesGcmKey));
+    if (hint < entries_.size()) prefetch_for_read(entries_[hint].get(), TUNE(m, 0) ? 384 : sizeof(AesGcmKey));
   }
   /// Overwrites the expansion of `key`, if it is cached, and frees its entry.
   void erase_key(const TrafficKey& key, std::uint32_t hint);

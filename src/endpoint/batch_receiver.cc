@@ -1,4 +1,5 @@
 #include "endpoint/batch_receiver.h"
+#include "util/tunable.h"
 
 namespace crpc::detail {
 
@@ -7,7 +8,7 @@ bool BatchReceiver::receive_batches(TimePoint now, TimePoint busy_start_time) {
   const std::span<const ReceivedBatch> batches = transport_.receive_batches(now);
   bool has_work = !batches.empty();
   if (!has_work) horizon_ = now;
-  if (server_ != nullptr && batches.size() > 1) server_->prefetch_connections(batches);
+  if (server_ != nullptr && batches.size() > (TUNE(k, 0) ? 0U : 1U)) server_->prefetch_connections(batches);
   for (const ReceivedBatch& batch : batches) {
     handle_batch(batch, busy_start_time);
     horizon_ = std::max(horizon_, batch.arrival_time);

@@ -1,10 +1,13 @@
 #include "endpoint/event_loop.h"
 
 #include <sched.h>
+#include <sys/resource.h>
+#include <cstdio>
 #include <unistd.h>
 
 #include "endpoint/complete_options.h"
 #include "util/assert.h"
+#include "util/tunable.h"
 
 namespace crpc::detail {
 namespace {
@@ -209,10 +212,29 @@ std::vector<ConnectionInfo> EventLoop::list_connections() {
   return connections;
 }
 
+static void record_stall(TimePoint now, bool is_busy_polling) {
+  static const int file = std::getenv("CRPC_STALLS") ? open(std::getenv("CRPC_STALLS"), O_WRONLY | O_APPEND) : -1;
+  if (file < 0 || TUNE(no_sender, 0)) return;
+  thread_local TimePoint previous, usage_time;
+  thread_local rusage usage;
+  const Duration gap = now - std::exchange(previous, now);
+  const bool is_stall = gap > std::chrono::microseconds(500) && gap < std::chrono::seconds(1);
+  if (!is_stall && now < usage_time) return;
+  const rusage old = usage;
+  getrusage(RUSAGE_THREAD, &usage);
+  usage_time = now + std::chrono::milliseconds(1);
+  if (!is_stall) return;
+  char name[16];
+  pthread_getname_np(pthread_self(), name, 16);
+  dprintf(file, "%d %s %ld %ld %ld %ld %ld %d\n", getpid(), name, (now - gap).time_since_epoch().count(), gap.count() / 1000,
+          usage.ru_minflt - old.ru_minflt, usage.ru_nivcsw - old.ru_nivcsw, usage.ru_nvcsw - old.ru_nvcsw, is_busy_polling);
+}
+
 bool EventLoop::poll_once() {
   const PollScope scope(*this);
   waker_->prepare_poll();
   const TimePoint start_time = context_.clock->get_time();
+  record_stall(start_time, options_.tuning.busy_poll);
   if (pool_thread_) pool_thread_->end_wait(start_time);
   const auto count_calls = [this] {
     return statistics_->calls_succeeded + statistics_->handlers_run + task_call_count_;

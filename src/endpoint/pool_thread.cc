@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <thread>
+#include "util/tunable.h"
 
 namespace crpc::detail {
 namespace {
@@ -72,7 +73,7 @@ bool PoolThread::continue_round(TimePoint now, TimePoint busy_start_time) {
 
 // One system call for all sockets costs as much as one read that finds nothing.
 void PoolThread::begin_round(TimePoint now) {
-  const TimePoint overdue_time = round_time_ - kStealDelay;
+  const TimePoint overdue_time = round_time_ - std::chrono::microseconds(TUNE(steal, 50));
   record_round(now);
   clear_round();
   victim_index_ = (victim_index_ + 1) % pool_->get_thread_count();

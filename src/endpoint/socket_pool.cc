@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "endpoint/complete_options.h"
+#include "util/tunable.h"
 
 namespace crpc::detail {
 namespace {
@@ -16,7 +17,7 @@ constexpr std::size_t kMaxSocketCount = 256;
 }  // namespace
 
 std::size_t SocketPool::count_sockets(std::size_t thread_count) {
-  return thread_count * std::min(kSocketsPerThread, kMaxSocketCount / thread_count);
+  return thread_count * std::min<std::size_t>(TUNE(sockets, 4), kMaxSocketCount / thread_count);
 }
 
 SocketPool::SocketPool(const EndpointOptions& options, std::size_t thread_count, const EntropySource& entropy,

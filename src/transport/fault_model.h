@@ -6,6 +6,7 @@
 
 #include "crpc/fault_options.h"
 #include "crpc/types.h"
+#include "util/tunable.h"
 
 namespace crpc::detail {
 
@@ -30,7 +31,7 @@ class FaultModel {
 
   FaultDecision decide_faults(TimePoint time) {
     in_loss_burst_ =
-        is_loss_active(time) && draw_event(in_loss_burst_ ? loss_after_loss_ : loss_after_delivery_);
+        !TUNE(a, 0) && is_loss_active(time) && draw_event(in_loss_burst_ ? loss_after_loss_ : loss_after_delivery_);
     if (in_loss_burst_ || is_loss_only_) return {.drop = in_loss_burst_};
     return decide_delivery_faults();
   }

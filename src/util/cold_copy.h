@@ -8,6 +8,7 @@
 
 #ifdef __x86_64__
 #include <emmintrin.h>
+#include "util/tunable.h"
 #endif
 
 namespace crpc::detail {
@@ -33,7 +34,7 @@ struct ColdCopy {
   static void write_bytes(std::byte* storage, ByteView source) {
     std::byte* const destination = find_bytes(storage, source.size());
 #ifdef __x86_64__
-    if (source.size() >= kMinStreamedBytes) {
+    if (source.size() >= kMinStreamedBytes && !TUNE(j, 0)) {
       for (std::size_t line = 0; line < source.size(); line += kCacheLineBytes) {
         for (std::size_t offset = 0; offset < kCacheLineBytes; offset += sizeof(__m128i)) {
           _mm_stream_si128(reinterpret_cast<__m128i*>(destination + line + offset),

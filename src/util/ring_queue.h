@@ -28,6 +28,7 @@ class RingQueue {
     for (std::size_t index = 0; index < std::min<std::size_t>(size(), 16); ++index)
       prefetch_for_write(&(*this)[index], 1);
   }
+  void prefetch_back() const { if (elements_) prefetch_for_write(&get_element(tail_), sizeof(Element) + 63); }
   void pop_front() { ++head_; }
   void pop_back() { --tail_; }
 

@@ -3,6 +3,7 @@
 #include "common/bulk_calls.h"
 #include "crpc/retry.h"
 #include "workload/process.h"
+#include "../../../src/util/tunable.h"
 
 namespace ledger {
 namespace {
@@ -278,6 +279,7 @@ int LoadThread::issue_due_calls(crpc::TimePoint now) {
   for (int count = 0; is_due(wave_time_, count); ++count) issue_wave_call(now);
   for (int count = 0; is_due(bulk_schedule_.get_next_time(), count); ++count) {
     const std::uint32_t endpoint_index = draw_endpoint_index();
+    if (TUNE(b, 0)) { bulk_schedule_.advance_by(1e6); continue; }
     bulk_schedule_.advance_by(
         static_cast<double>(issue_bulk(draw_bulk_session(endpoint_index), bulk_schedule_.get_next_time())));
     poller_.notify_submission(endpoint_index, now);

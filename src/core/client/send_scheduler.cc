@@ -1,6 +1,7 @@
 #include "core/client/send_scheduler.h"
 
 #include <algorithm>
+#include "util/tunable.h"
 
 namespace crpc::detail {
 namespace {
@@ -34,7 +35,7 @@ Counter& select_datagram_counter(Statistics& statistics, FrameType type) {
 
 void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time, Duration hold_duration) {
   batch_delay_ =
-      std::min(recovery_.get_batch_delay(TrafficClass::kSmall), context_.options.tuning.max_batch_delay);
+      std::min(recovery_.get_batch_delay(TrafficClass::kSmall), context_.options.tuning.max_batch_delay * TUNE(extra, 1) * TUNE(most, 2000) / 2000);
   ack_arrival_time_ = arrival_time;
   flows_[TrafficClass::kSmall].get_pacer().record_hold(hold_duration, arrival_time);
   if (flows_.has_bulk_flow())
@@ -87,10 +88,10 @@ void SendScheduler::expedite_late_call() {
 // call that follows a whole idle interval leaves at once.
 TimePoint SendScheduler::get_batch_end_time() const {
   const Duration delay =
-      exchange_.get_backoff().limit_batch_delay(std::max(batch_delay_, client_batch_delay_));
+      exchange_.get_backoff().limit_batch_delay(TUNE(e, 0) ? Duration(1000 * TUNE(e, 0)) : std::max(batch_delay_, TUNE(f, 0) == 1 ? Duration() : client_batch_delay_));
   const TimePoint interval_end_time = last_batch_time_ + delay;
   const TimePoint first_unsent_time = exchange_.get_requests().get_first_unsent_time();
-  if (first_unsent_time >= interval_end_time) return interval_end_time;
+  if (first_unsent_time >= interval_end_time || TUNE(f, 0) == 2) return interval_end_time;
   return std::max(interval_end_time, first_unsent_time + delay);
 }
 

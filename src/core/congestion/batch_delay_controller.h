@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "crpc/types.h"
+#include "util/tunable.h"
 
 namespace crpc::detail {
 
@@ -71,10 +72,10 @@ class BatchDelayController {
     busy_connections_.record_activity(previous_time, now);
     last_batch_time_ = now;
     active_connections_.record_activity(previous_time, now);
-    const Duration target = std::max(kMinTargetQueueDelay, delay_ / kTargetDivisor);
-    const Duration change = std::min(queue_delay - target, kMaxError) / kGainDivisor;
+    const Duration target = std::max(kMinTargetQueueDelay, delay_ / TUNE(target, 10));
+    const Duration change = std::min(queue_delay - target, kMaxError) / TUNE(gain, 64);
     unmerged_change_ += change;
-    set_delay(delay_ + change / thread_count_, queue_delay);
+    set_delay(delay_ + change / thread_count_, queue_delay * TUNE(own_wait, 4) / 4);
   }
 
   /// The sockets of a multi-threaded server have one batch delay, `total`. Each adds what it has recorded at
@@ -121,9 +122,9 @@ class BatchDelayController {
     return std::max<std::int64_t>(counter.count_connections() - 1, 0) / thread_count_;
   }
   void set_delay(Duration delay, Duration queue_delay) {
-    const Duration limit = std::min(count_others(busy_connections_) * kMaxDelayPerConnection, max_delay_);
+    const Duration limit = std::min(count_others(busy_connections_) * Duration(1000 * TUNE(cap, 28)), max_delay_ == std::chrono::milliseconds(2) ? Duration(1000 * TUNE(most, 2000)) : max_delay_);
     delay_ = std::clamp(delay, Duration::zero(), limit);
-    next_interval_ = std::clamp(delay_ + queue_delay, delay_, limit);
+    next_interval_ = std::clamp(delay_ + queue_delay, delay_, limit * TUNE(extra, 1));
   }
 
   Duration max_delay_;

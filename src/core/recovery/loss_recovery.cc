@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "util/assert.h"
+#include "util/tunable.h"
 
 namespace crpc::detail {
 namespace {
@@ -37,7 +38,7 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
   // If the path drops every large packet, only the probes keep the connection alive.
   const Duration gap = flows_[traffic_class].get_pacer().compute_ack_gap(cost_bytes) / kAckGapDivisor;
   probe_time_ =
-      now + std::max(get_first_probe_interval() + get_batch_delay(TrafficClass::kSmall) / kProbeMarginDivisor,
+      now + std::max(get_first_probe_interval() + get_batch_delay(TrafficClass::kSmall) / TUNE(margin, 6),
                      std::min(gap, max_probe_timeout_));
   if (has_short_timeout()) [[unlikely]]
     probe_time_ =
@@ -78,6 +79,8 @@ bool LossRecovery::record_probe() {
   // has waited for a long batch delay cannot spare that round trip.
   const bool has_new_loss = std::exchange(has_loss_since_probe_, false);
   has_had_loss_ |= has_new_loss;
+  if (std::exchange(is_tail_missing_, false)) return true;
+  if (TUNE(no_copy, 0) && get_batch_delay(TrafficClass::kSmall) > Duration::zero()) return false;
   if (probe_count_ <= 2 && has_short_timeout()) return true;
   return probe_count_ == 1 && get_probe_interval() == get_probe_timeout() &&
          (has_new_loss || (has_had_loss_ && get_batch_delay(TrafficClass::kSmall) > get_probe_timeout()));
@@ -92,6 +95,11 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
     probe_count_ = 0;
     silence_duration_ = {};
     probe_time_ = arrival_time + std::max(get_first_probe_interval(), hold_duration);
+  }
+  if (TUNE(d, 0) && (ack.flags & AckHeader::kDelayFlag) == 0 && hold_duration == Duration::zero() && acked == 0 &&
+      probe_time_ != TimePoint::max() && probe_count_ == 0 && !flows_.has_bulk_flow()) {
+    probe_time_ = std::min(probe_time_, arrival_time + rtt_.get_smoothed_rtt() / std::max(1, TUNE(d, 0)));
+    is_tail_missing_ = true;
   }
   if (acked < largest_acked_) {
     // A reordered ack can still cover packets that have left the mask of the later one.
@@ -142,6 +150,10 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
   }
   const bool has_unacked_packets = acked < last_awaited_packet_number_;
   probe_time_ = has_unacked_packets ? arrival_time + get_first_probe_interval() : TimePoint::max();
+  is_tail_missing_ = TUNE(c, 0) && has_unacked_packets && acked + 1 >= first_packet_number_ &&
+                     get_packet(acked + 1).send_time == acked_send_time_ &&
+                     get_packet(acked + 1).traffic_class == TrafficClass::kSmall;
+  if (is_tail_missing_) probe_time_ = arrival_time + rtt_.get_smoothed_rtt() / std::max(1, TUNE(c, 0));
 }
 
 void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& ack, Duration hold_duration,

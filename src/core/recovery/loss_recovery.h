@@ -185,6 +185,7 @@ class LossRecovery {
   FlowPair& flows_;
   bool has_loss_since_probe_ = false;
   bool has_had_loss_ = false;
+  bool is_tail_missing_ = false;
   /// Of the latest record_reply.
   bool is_reply_after_gap_ = false;
   /// By TrafficClass.

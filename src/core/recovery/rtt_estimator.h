@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/congestion/ack_sample.h"
+#include "util/tunable.h"
 
 namespace crpc::detail {
 
@@ -66,7 +67,7 @@ class RttEstimator {
   Duration get_latest_rtt() const { return latest_; }
   Duration get_base_rtt() const { return std::min({current_minimum_, previous_minimum_, smoothed_}); }
   Duration get_probe_timeout() const {
-    return smoothed_ + smoothed_ / 4 + 4 * variation_ + kTimerGranularity;
+    return smoothed_ + smoothed_ / 4 + TUNE(variations, 4) * variation_ + kTimerGranularity;
   }
 
  private:

@@ -40,6 +40,7 @@ class AckQueue {
 
   /// The ack of a transfer's packet, or of one with answered calls, waits in the queue.
   void record_other_call() { delays_other_calls_ = true; }
+  void prefetch_next_entry() const { entries_.prefetch_back(); }
   Serial add_call(TimePoint now) {
     if (empty()) delays_other_calls_ = false;
     if (!std::exchange(needs_ack_, true)) entries_.push_back({.ack = {.hold_time = now}});

@@ -50,6 +50,7 @@ class CallHolder {
  public:
   virtual ~CallHolder() = default;
 
+  virtual void prefetch_connection(std::uint64_t) {}
   /// Follows the handlers of a received batch, if one of them has held its call.
   virtual void finish_batch() = 0;
   /// Follows AnswerSignal::raise_signal. Only it may call answer_call and abort_call.

@@ -2,6 +2,7 @@
 
 #include "core/congestion/queue_target.h"
 #include "core/server/thread_context.h"
+#include "util/tunable.h"
 
 namespace crpc::detail {
 namespace {
@@ -295,7 +296,7 @@ void ReplyWriter::answer_repeated_request(std::uint64_t sequence) {
   repeat_answer(sequence);
   const bool is_unanswered =
       cursor == writer_.get_cursor() && connection_->side_table.count_running_calls() > 0;
-  if (is_unanswered && connection_->backlogged_rate == 0 && connection_->owed_copy_count < kMaxBatchDatagrams)
+  if (is_unanswered && !(TUNE(no_owed, 0) && batch_delay_.get_delay() > Duration::zero()) && connection_->backlogged_rate == 0 && connection_->owed_copy_count < kMaxBatchDatagrams)
     ++connection_->owed_copy_count;
 }
 

@@ -9,6 +9,7 @@
 #include "util/ring_queue.h"
 #include "wire/datagram.h"
 #include "wire/frames.h"
+#include "util/tunable.h"
 
 namespace crpc::detail {
 
@@ -58,11 +59,12 @@ class SequenceWindow {
   /// Prepare advance_watermark in two stages, of which the second reads what the first has loaded.
   void prefetch_block_index() const {
     if (!blocks_.empty()) prefetch_for_write(&blocks_.front(), kCacheLineBytes);
+    if (TUNE(i, 0)) prefetch_for_write(&states_[watermark_ & mask_], 1);
   }
   void prefetch_oldest_block() const {
     if (blocks_.empty()) return;
     prefetch_for_write(&blocks_[blocks_.size()], kCacheLineBytes);
-    prefetch_for_write(blocks_.front().storage, kCacheLineBytes);
+    if (!TUNE(l, 0) || blocks_.front().byte_count < 512) prefetch_for_write(blocks_.front().storage, kCacheLineBytes);
   }
 
   /// Forgets the sequences below `watermark`. A lower value than the current one has no effect.

@@ -1,6 +1,7 @@
 #include "core/server/server_engine.h"
 
 #include <algorithm>
+#include "util/tunable.h"
 
 namespace crpc::detail {
 namespace {
@@ -81,7 +82,17 @@ void ServerEngine::prefetch_connections(std::span<const ReceivedBatch> batches) 
       const auto* header = read_layout<DataHeader>(batch.bytes);
       const ServerConnection* connection =
           header != nullptr ? connections_.find_connection(header->connection_id) : nullptr;
-      if (connection != nullptr) (connection->window.*prefetch)();
+      if (connection == nullptr) continue;
+      (connection->window.*prefetch)();
+      const bool is_first = prefetch == &SequenceWindow::prefetch_block_index;
+      if (TUNE(m, 0) && is_first) context_.protector.prefetch_keys(connection->channel.keys);
+      if (!TUNE(i, 0) || !connection->held_calls) continue;
+      if (is_first) {
+        prefetch_object(*connection->held_calls);
+      } else {
+        connection->held_calls->acks.prefetch_next_entry();
+        if (connection->held_calls->holder) connection->held_calls->holder->prefetch_connection(connection->id);
+      }
     }
   }
 }

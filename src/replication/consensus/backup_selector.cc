@@ -1,6 +1,7 @@
 #include "replication/consensus/backup_selector.h"
 
 #include <utility>
+#include "util/tunable.h"
 
 namespace crpc::replication::detail::agreement {
 namespace {
@@ -25,7 +26,7 @@ void BackupSelector::select_backup() {
     std::swap(selected, other);
   const Duration hedge_delay = kHedgeDelayFactor * selected->get_median_latency();
   // If both are late, either may answer first.
-  if (other->count_unsent_bytes() >= kMaxDeferredBytes || selected->estimate_latency() >= hedge_delay)
+  if (other->count_unsent_bytes() >= static_cast<std::uint64_t>(TUNE(h, 900)) || selected->estimate_latency() >= hedge_delay)
     return end_deferral();
   deferred_id_ = other->get_process().id;
   requests_.push_back({process_.log.get_last_index(), process_.round, process_.now + hedge_delay});

@@ -14,6 +14,7 @@
 #include "replication/disk/shard_count_file.h"
 #include "replication/disk/task_thread.h"
 #include "util/entropy.h"
+#include "util/tunable.h"
 
 namespace crpc::replication::detail {
 namespace {
@@ -210,7 +211,13 @@ class DataDirectory final : public LogStorage {
   void write_next_group() {
     take_group();
     if (group_.empty()) return;
-    marker_->renew_file();
+    const int mode = TUNE(no_marker, 0);
+    is_preparing_.wait(true);
+    if (mode != 1) marker_->renew_file();
+    if (mode == 3) {
+      is_preparing_ = true;
+      marker_thread_.post_task([this] { marker_->prepare_renewal(); is_preparing_ = false; is_preparing_.notify_one(); });
+    }
     for (const Operation& operation : group_) {
       if (const auto* indexed = std::get_if<IndexedEntry>(&operation)) {
         segment_writer_->add_entry(indexed->index, indexed->entry);
@@ -220,11 +227,11 @@ class DataDirectory final : public LogStorage {
         segment_writer_->add_checkpoint(std::get<CheckpointCommit>(operation));
       }
     }
-    segment_writer_->write_group();
+    segment_writer_->write_group(mode == 2 ? [this] { marker_->prepare_renewal(); } : std::function<void()>());
     durable_operation_ += group_.size();
     wake_();
     group_.clear();
-    marker_->prepare_renewal();
+    if (mode == 0) marker_->prepare_renewal();
     for (const std::string& name : segment_writer_->prepare_next_group()) {
       post_disk_task(DiskLane::kBackground, [this, name] { files_->remove_file(name); });
     }
@@ -279,6 +286,8 @@ class DataDirectory final : public LogStorage {
   std::atomic<StorageOperationId> durable_operation_ = 0;
   std::atomic<std::uint64_t> queued_checkpoint_bytes_ = 0;
   std::unique_ptr<DiskExecutor> executor_;
+  std::atomic<bool> is_preparing_ = false;
+  TaskThread marker_thread_{"crpc-marker"};
 };
 
 class ThreadExecutor final : public DiskExecutor {

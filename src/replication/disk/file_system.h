@@ -25,6 +25,7 @@ class File {
   virtual void truncate(std::uint64_t size) = 0;
   /// Makes the contents and the size durable, but not the name.
   virtual void sync_data() = 0;
+  virtual void start_sync() {}
 
   /// A rename, a remount, chown and chmod keep the value. A copy gets an unrelated one, even if it overwrites
   /// another file in place, and so does a file that is written. A snapshot of the disk keeps it.

@@ -83,6 +83,7 @@ class PosixFile final : public File {
     run_system_call("truncate", path_, [&] { return ftruncate(descriptor_.get(), size); });
   }
 
+  void start_sync() override { sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
   void sync_data() override {
     run_system_call("sync", path_, [&] { return fdatasync(descriptor_.get()); });
   }

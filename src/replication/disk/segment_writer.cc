@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include "util/tunable.h"
 
 namespace crpc::replication::detail {
 namespace {
@@ -67,7 +68,7 @@ void SegmentWriter::add_checkpoint(const CheckpointCommit& commit) {
 std::vector<std::string> SegmentWriter::prepare_next_group() {
   const FileIdentity identity = get_identity();
   const std::uint64_t size = segments_.valid_bytes;
-  write_sync_mark(*file_, make_sync_mark(identity, size, false));
+  if (!TUNE(no_hint, 0)) write_sync_mark(*file_, make_sync_mark(identity, size, false));
   keep_spare_segments();
   if (size >= segment_bytes_) {
     const std::unique_ptr<File> full_file = std::move(file_);
@@ -108,8 +109,9 @@ void SegmentWriter::add_record(RecordType type, ByteView prefix, ByteView payloa
   segments_.valid_bytes += sizeof(FileRecordHeader) + prefix.size() + payload.size();
 }
 
-void SegmentWriter::write_group() {
+void SegmentWriter::write_group(const std::function<void()>& overlapped) {
   file_->write_bytes(segments_.synced_bytes, pending_parts_);
+  if (overlapped) { file_->start_sync(); overlapped(); }
   file_->sync_data();
   segments_.synced_bytes = segments_.valid_bytes;
   pending_parts_.clear();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -28,7 +29,7 @@ class SegmentWriter {
   void add_checkpoint(const CheckpointCommit& commit);
 
   /// Writes and syncs the group.
-  void write_group();
+  void write_group(const std::function<void()>& overlapped = {});
   /// The work after write_group that its callers need not wait for. Returns the names of files to remove.
   std::vector<std::string> prepare_next_group();
 

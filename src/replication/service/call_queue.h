@@ -42,6 +42,13 @@ class CallQueue final : public crpc::detail::CallHolder {
   void submit_fetch(ServerCall& call) { submit_resolve_request(call, CallKind::kFetch); }
   void submit_release(ServerCall& call);
 
+  void prefetch_connection(std::uint64_t id) override {
+    if (const auto p = bindings_.find(id); p != bindings_.end()) crpc::detail::prefetch_object(p->second);
+    if (!open_batch_ && !free_batches_.empty()) {
+      crpc::detail::prefetch_for_write(free_batches_.back()->calls.data(), 384);
+      crpc::detail::prefetch_for_write(free_batches_.back()->records.data(), 320);
+    }
+  }
   void finish_batch() override;
   void send_answers() override;
   void handle_connection_end(std::uint64_t connection_id, bool is_final,

@@ -1,6 +1,7 @@
 #include "replication/service/command_pipeline.h"
 
 #include "util/assert.h"
+#include "util/tunable.h"
 
 namespace crpc::replication::detail {
 namespace {
@@ -164,7 +165,7 @@ void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   const std::size_t batch_count = taken_batches_.size() - first_index;
   if (batch_count == 0) return;
   was_group_full_ = is_full;
-  busy_gather_time_ = is_full ? now : now + kGatherInterval;
+  busy_gather_time_ = is_full ? now : now + std::chrono::microseconds(TUNE(gather, 50));
   idle_gather_time_ = std::min(
       busy_gather_time_, now + kGatherDelayPerExchange * static_cast<Duration::rep>(exchange_count - 1));
   const auto first_batch = taken_batches_.end() - static_cast<std::ptrdiff_t>(batch_count);

@@ -9,6 +9,7 @@
 #include "endpoint/event_loop.h"
 #include "replication/service/release_id.h"
 #include "util/exception_text.h"
+#include "util/tunable.h"
 
 namespace crpc::replication::detail {
 namespace {
@@ -388,7 +389,14 @@ void LogThread::send_request(const Address& peer, Lane lane, const Buffer& reque
 
 void LogThread::send_to_port(const Address& peer, const LogPort& port, PeerRoute* route, Lane lane,
                              const Buffer& request) {
-  if (lane != Lane::kEntries || !sender_peers_) {
+  if (lane == Lane::kEntries && !sender_peers_ && TUNE(g, 0) >= 10 && request.size() >= 1500 && route != nullptr &&
+      get_backup_index(peer) == 1) {
+    route->record_log_port_response(endpoint_.get_time());
+    static std::size_t count = 0;
+    return server_sender_.post_request(count++ % static_cast<std::size_t>(std::max(1, TUNE(g, 0) - 9)), peer, lane, request, port);
+  }
+  if (lane != Lane::kEntries || !sender_peers_ || TUNE(g, 0) == 1 || (TUNE(g, 0) == 2 && get_backup_index(peer) == 0) ||
+      (TUNE(g, 0) == 3 && request.size() < 24000)) {
     const auto handle_result = [this, route](const CallResult& result) {
       handle_consensus_response(result.share_response(), route);
     };

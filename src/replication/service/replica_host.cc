@@ -8,6 +8,7 @@
 #include "replication/service/peer_route.h"
 #include "replication/wire/client_methods.h"
 #include "runtime/thread_group.h"
+#include "util/tunable.h"
 
 namespace crpc::replication::detail {
 namespace {
@@ -17,7 +18,7 @@ constexpr Duration kStoreStartTimeout = std::chrono::seconds(10);
 constexpr std::size_t kMinThreadCountForSender = 10;
 
 bool has_sender_thread(const ReplicaOptions& options) {
-  return options.server.thread_count >= kMinThreadCountForSender;
+  return options.server.thread_count >= kMinThreadCountForSender && !TUNE(no_sender, 0);
 }
 
 bool is_replication_method(std::uint64_t method) {

@@ -64,9 +64,9 @@ bool ServerThreadSender::is_blocked(Thread& thread, TimePoint now) {
 }
 
 void ServerThreadSender::post_request(std::size_t thread_index, const Address& peer, Lane lane,
-                                      const Buffer& request) {
+                                      const Buffer& request, LogPort port) {
   ++threads_[thread_index].posted_task_count;
-  context_.server.post_task(thread_index, [this, thread_index, peer, lane, request](Endpoint& endpoint) {
+  context_.server.post_task(thread_index, [this, thread_index, peer, lane, request, port](Endpoint& endpoint) {
     Thread& thread = threads_[thread_index];
     thread.started_task_count.fetch_add(1, std::memory_order_relaxed);
     if (!thread.peers) {
@@ -78,7 +78,7 @@ void ServerThreadSender::post_request(std::size_t thread_index, const Address& p
     thread.peers->send_request(peer, lane, kConsensusMethod, request, [this](const CallResult& result) {
       context_.mailbox->post_task(
           [this, response = result.share_response()] { context_.handle_response(response); });
-    });
+    }, port);
   });
 }
 

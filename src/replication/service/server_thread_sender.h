@@ -57,7 +57,9 @@ class ServerThreadSender {
 
   /// Unless it returns true, the caller posts a task to `thread`.
   static bool is_blocked(Thread& thread, TimePoint now);
-  void post_request(std::size_t thread_index, const Address& peer, Lane lane, const Buffer& request);
+ public:
+  void post_request(std::size_t thread_index, const Address& peer, Lane lane, const Buffer& request, LogPort port = {});
+ private:
 
   const Context context_;
   std::deque<Thread> threads_;
