@@ -131,7 +131,12 @@ TEST_F(ShardedTest, MoveOfABackupLeavesTheGapOfAHandover) {
   EXPECT_LE(gap / 1us, 20'000);
 }
 
-TEST_F(ShardedTest, OverloadAfterATakeoverIsNotReportedWithTheOldPrimarysReason) {
+/// The parameter is the longest delay of the disks. The longer one makes the client's watches frequent.
+class SlowDiskOverloadTest : public ShardedTest, public ::testing::WithParamInterface<Duration> {};
+INSTANTIATE_TEST_SUITE_P(DiskDelays, SlowDiskOverloadTest, ::testing::Values(100ms, 400ms),
+                         [](const auto& test) { return std::to_string(test.param / 1ms) + "Milliseconds"; });
+
+TEST_P(SlowDiskOverloadTest, OverloadAfterATakeoverIsNotReportedWithTheOldPrimarysReason) {
   start_cluster({.replica = {.data_directory = "data"}});
   const Session session = open_session({.session = {.slot_count = 1}}).get_shard(0);
   expect_success(submit_command(session));
@@ -142,22 +147,18 @@ TEST_F(ShardedTest, OverloadAfterATakeoverIsNotReportedWithTheOldPrimarysReason)
   }
   simulation_.run_for(200ms);
   expect_success(submit_command(session));
-  // A client watches for a takeover once a call that the primary holds is a second old. The longer delay
-  // makes that frequent.
-  for (const Duration disk_delay : {100ms, 400ms}) {
-    for (std::size_t index = 0; index < kReplicaCount; ++index)
-      get_machines().get_machine(0, index).set_disk_delay(disk_delay);
-    const std::size_t first_index = calls_.size();
-    for (int count = 0; count < 600; ++count) {
-      submit_command(session, {.timeout = 3s});
-      simulation_.run_for(15ms);
-    }
-    std::map<std::string, int> status_counts;
-    for (std::size_t index = first_index; index < calls_.size(); ++index)
-      ++status_counts[std::string(to_string(wait_for_result(calls_[index].result).status))];
-    EXPECT_EQ(status_counts["unavailable"], 0);
-    EXPECT_GT(status_counts["server_overloaded"], 100);
+  for (std::size_t index = 0; index < kReplicaCount; ++index)
+    get_machines().get_machine(0, index).set_disk_delay(GetParam());
+  for (int count = 0; count < 600; ++count) {
+    // A client watches for a takeover once a call that the primary holds is a second old.
+    submit_command(session, {.timeout = 3s});
+    simulation_.run_for(15ms);
   }
+  std::map<std::string, int> status_counts;
+  for (const TrackedCall& call : calls_)
+    ++status_counts[std::string(to_string(wait_for_result(call.result).status))];
+  EXPECT_EQ(status_counts["unavailable"], 0);
+  EXPECT_GT(status_counts["server_overloaded"], 100);
 }
 
 // Refused attempts to open a connection must not teach its congestion control that the path is slow.
