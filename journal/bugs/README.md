@@ -30,6 +30,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A backup behind a slow path stayed behind, and two of them stopped their shard](entries-time-out-on-a-slow-path.md)
 - [The reconnections of a takeover keep slow replicas overloaded](reconnections-collapse-a-shard.md)
 - [Clients that wait for a shard saturate its slow replicas (open)](waiting-clients-saturate-slow-replicas.md)
+- [A transfer just after a change of the primary was refused](transfer-refused-after-a-takeover.md)
 - [After late answers, one lost datagram fails a call (partly open)](lost-request-after-late-answers.md)
 - [`recover` misses a backup that has not timed out yet (open)](recover-misses-a-silent-backup.md)
 - [A former replica delays the search of a client with many watches (open)](former-replica-delays-search.md)

@@ -52,7 +52,8 @@ bool PeerReplicator::handle_report(const Member& sender, BackupReport report) {
     if (peer_.id != 0 && report.round <= report_.round) return false;
     *this = PeerReplicator(*process_, peer_.address);
     peer_ = sender;
-    backlog_index_ = log.get_commit_index();
+    // A report can precede the application of the latest commit, and an idle peer's next one is a tick later.
+    backlog_index_ = std::max<LogIndex>(log.get_commit_index(), 1) - 1;
     backlog_time_ = process_->now;
   } else if (report.sequence <= report_.sequence) {
     return false;
