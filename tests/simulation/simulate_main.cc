@@ -10,6 +10,7 @@
 #include <tuple>
 #include <vector>
 
+#include "simulation/replication/limit_seed.h"
 #include "simulation/replication/replication_seed.h"
 #include "simulation/run_seed.h"
 
@@ -25,6 +26,7 @@ struct Arguments {
   bool is_routing = false;
   bool is_replication = false;
   bool is_resumption = false;
+  bool is_at_limits = false;
 };
 
 thread_local std::uint64_t current_seed = 0;
@@ -47,6 +49,7 @@ int run_seeds(const Arguments& arguments) {
   auto* run_scenario = arguments.is_routing ? run_routing_seed : run_seed;
   if (arguments.is_replication) run_scenario = run_replication_seed;
   if (arguments.is_resumption) run_scenario = run_resumption_seed;
+  if (arguments.is_at_limits) run_scenario = run_limit_seed;
   const auto run_job = [&] {
     for (std::uint64_t offset = next_offset++; offset < arguments.seed_count; offset = next_offset++) {
       current_seed = arguments.first_seed + offset;
@@ -91,6 +94,8 @@ int main(int argc, char** argv) {
       ->excludes("--routing");
   app.add_flag("--resumption", arguments.is_resumption, "Add connections that resume without a key exchange")
       ->excludes("--routing", "--replication");
+  app.add_flag("--limits", arguments.is_at_limits, "Simulate a loaded shard with a lasting impairment")
+      ->excludes("--routing", "--replication", "--resumption");
   app.add_flag("--trace", arguments.trace, "Print every call, fault and decoded datagram")->excludes(jobs);
   CLI11_PARSE(app, argc, argv);
 

@@ -1,5 +1,5 @@
 add_library(replica_test_support STATIC bank_cluster.cc bank_workload.cc fault_schedule.cc history_checker.cc
-                                        replication_seed.cc zone_failure.cc)
+                                        limit_seed.cc replication_seed.cc zone_failure.cc)
 target_include_directories(replica_test_support PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(replica_test_support PUBLIC crpc::replication_testing fmt::fmt)
 

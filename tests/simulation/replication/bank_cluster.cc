@@ -24,9 +24,15 @@ struct BankCluster::Process {
       : state_machine([this, &cluster](const std::vector<BankOperation>& commands) {
           cluster.record_command(replica.get_shard_index(), commands);
         }),
-        replica(state_machine, options) {}
+        resource_model(
+            cluster.resource_models_.try_emplace(options.server.listen, std::make_shared<ResourceModel>())
+                .first->second),
+        resource_state_machine(state_machine, *resource_model),
+        replica(resource_state_machine, options) {}
 
   BankStateMachine state_machine;
+  std::shared_ptr<ResourceModel> resource_model;
+  ResourceStateMachine resource_state_machine;
   Replica replica;
 };
 
@@ -96,6 +102,10 @@ std::string BankCluster::describe_replicas() {
     }
   }
   return text;
+}
+
+ResourceModel& BankCluster::get_resource_model(testing::Machine& machine) {
+  return *resource_models_.at(machine.get_node().get_address().to_string());
 }
 
 void BankCluster::start_handover(std::uint32_t shard_index) {

@@ -4,6 +4,7 @@
 
 #include "crpc/replication/testing.h"
 #include "simulation/replication/bank_workload.h"
+#include "simulation/replication/resource_model.h"
 
 namespace crpc::replication::test {
 
@@ -24,6 +25,9 @@ class BankCluster {
   /// Returns a line for each machine of the shards, with its status.
   std::string describe_replicas();
 
+  /// Applies to every process on `machine`, from its next operation on.
+  ResourceModel& get_resource_model(testing::Machine& machine);
+
   /// Asks the primary to hand over, as an operator does. Does nothing without a primary.
   void start_handover(std::uint32_t shard_index);
 
@@ -37,6 +41,8 @@ class BankCluster {
   std::vector<std::vector<BankOperation>> commands_;
   std::vector<std::string> violations_;
   std::map<const Replica*, const BankStateMachine*> state_machines_;
+  /// By the address of the machine. Processes share them, because the simulation may release those later.
+  std::map<std::string, std::shared_ptr<ResourceModel>> resource_models_;
   testing::SimulatedCluster machines_;
 };
 
