@@ -23,7 +23,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A replica in a restart loop stops the others' checkpoints (open)](restart-loop-starves-checkpoints.md)
 - [A backup's unapplied commands prolong a takeover (open)](slow-backups-prolong-takeover.md)
 - [A failed `write_snapshot` makes the primary refuse calls (open)](failed-snapshot-stops-primary.md)
-- [Cancelling a snapshot blocks the log thread (open)](cancelled-snapshot-blocks-log-thread.md)
+- [Cancelling a snapshot blocked the log thread](cancelled-snapshot-blocks-log-thread.md)
 - [A replica whose log thread hangs passes its probes (open)](hung-log-thread-reported-ready.md)
 - [A backup whose disk hangs is ready (open)](hung-disk-counts-as-healthy.md)
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)

@@ -131,7 +131,8 @@ class Consensus::Implementation {
            contains_member(records_.get_record()->members, process_.self.id);
   }
   bool is_applying() const {
-    return process_.state == StateCondition::kPresent && !snapshot_sender_.is_writing();
+    return process_.state == StateCondition::kPresent && !snapshot_sender_.is_writing() &&
+           !process_.host.is_snapshot_ending();
   }
   bool is_serving() const { return primary_ && primary_->is_serving(); }
   bool can_hold_calls() const {

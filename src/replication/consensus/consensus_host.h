@@ -37,17 +37,19 @@ struct SnapshotChunk {
   bool has_header_space = false;
 };
 
-/// Serializes the state, usually on another thread. Destroying it early aborts that. No entry is applied
-/// while it exists.
+/// Serializes the state, usually on another thread. No entry is applied while it exists. Destroying it
+/// cancels that without waiting; see ConsensusHost::is_snapshot_ending.
 class SnapshotSource {
  public:
   virtual ~SnapshotSource() = default;
   /// Returns nothing until the next chunk is ready; then poll. It should buffer only a few chunks.
   virtual std::optional<SnapshotChunk> take_chunk() = 0;
+  /// Returns true once it is certain that the last chunk will not come; poll then. The state is intact.
+  virtual bool has_failed() = 0;
 };
 
-/// Replaces the state, usually on another thread. Destroying it early aborts that, and may leave any state:
-/// no entry is applied until a later sink has finished.
+/// Replaces the state, usually on another thread. Destroying it early cancels that without waiting, and may
+/// leave any state: no entry is applied until a later sink has finished.
 class SnapshotSink {
  public:
   virtual ~SnapshotSink() = default;
@@ -86,6 +88,9 @@ class ConsensusHost {
   /// take_committed_entry has returned, so those must be applied before each call of Consensus::poll.
   virtual std::unique_ptr<SnapshotSource> create_snapshot_source() = 0;
   virtual std::unique_ptr<SnapshotSink> create_snapshot_sink() = 0;
+  /// True while the thread of a destroyed source or sink still uses the state; poll when that ends. Until
+  /// then no entry is applied, and no source or sink is created.
+  virtual bool is_snapshot_ending() = 0;
 };
 
 }  // namespace crpc::replication::detail

@@ -26,7 +26,9 @@ class Primary {
   }
   bool is_serving() const { return has_quorum() && has_current_state(); }
   /// It applies nothing meanwhile.
-  bool is_snapshot_source() const { return process_.copy_order.source_id == process_.self.id; }
+  bool is_snapshot_source() const {
+    return process_.copy_order.source_id == process_.self.id || process_.host.is_snapshot_ending();
+  }
   bool can_append() const;
   const PeerTable& get_peers() const { return peers_; }
   const Membership& get_membership() const { return membership_; }

@@ -48,6 +48,10 @@ ChunkResponse SnapshotReceiver::handle_chunk(ChunkRequest request) {
 void SnapshotReceiver::poll(std::uint64_t queued_checkpoint_bytes) {
   if (!transfer_ || transfer_->phase == Phase::kFinished) return;
   if (transfer_->order.id != process_.copy_order.id) return drop_transfer();
+  if (!transfer_->order.is_checkpoint && !transfer_->sink) {
+    if (process_.host.is_snapshot_ending()) return;
+    transfer_->sink = process_.host.create_snapshot_sink();
+  }
   consume_chunks(queued_checkpoint_bytes);
   // The log's next sync would wait for the queued bytes.
   if (transfer_->phase != Phase::kReading || queued_checkpoint_bytes > 0) return;
@@ -58,9 +62,7 @@ void SnapshotReceiver::start_transfer(const ChunkRequest& request) {
   drop_transfer();
   transfer_ = Transfer{.order = request.order, .position = request.position};
   if (process_.storage != nullptr) process_.storage->start_checkpoint();
-  if (request.order.is_checkpoint) return;
-  process_.state = StateCondition::kMissing;
-  transfer_->sink = process_.host.create_snapshot_sink();
+  if (!request.order.is_checkpoint) process_.state = StateCondition::kMissing;
 }
 
 void SnapshotReceiver::consume_chunks(std::uint64_t& queued_checkpoint_bytes) {

@@ -37,7 +37,7 @@ class SnapshotReceiver {
     CopyOrder order;
     LogPosition position;
     Phase phase = Phase::kReceiving;
-    /// Null for a checkpoint.
+    /// Null for a checkpoint, and until an earlier snapshot has ended.
     std::unique_ptr<SnapshotSink> sink{};
     /// Received and not consumed, by index.
     std::map<std::uint64_t, SnapshotChunk> chunks{};

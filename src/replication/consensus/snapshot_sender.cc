@@ -50,7 +50,7 @@ void SnapshotSender::poll() {
   if (!transfer_) {
     const LogIndex applied_index = process_.log.get_applied_index();
     if (order.source_id != process_.self.id || process_.state != StateCondition::kPresent ||
-        applied_index < order.min_index)
+        applied_index < order.min_index || process_.host.is_snapshot_ending())
       return;
     transfer_ = Transfer{.order = order,
                          .position = process_.log.get_position(applied_index),

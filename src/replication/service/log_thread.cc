@@ -160,6 +160,7 @@ void LogThread::leave_shard(const std::string& reason, bool saves_commit_hint) {
   // It follows the callbacks, which a hung disk must not withhold.
   if (saves_commit_hint) consensus_->save_final_commit_hint();
   consensus_.reset();
+  join_snapshot_job(snapshots_);
   storage_.reset();
   can_be_spared_ = true;
 }
@@ -212,6 +213,7 @@ void LogThread::run_turn() {
 }
 
 TimePoint LogThread::advance_log(TimePoint now) {
+  collect_snapshot_job(snapshots_);
   probe_.excuse_busy_peers();
   consensus_->poll(now);
   if (consensus_->get_role() == ConsensusRole::kFailed) throw Error(consensus_->get_status().refusal_reason);

@@ -87,6 +87,7 @@ class LogThread final : private ConsensusHost {
   bool has_own_release(const Member& peer) override { return releases_.has_own_release(peer); }
   std::unique_ptr<SnapshotSource> create_snapshot_source() override;
   std::unique_ptr<SnapshotSink> create_snapshot_sink() override;
+  bool is_snapshot_ending() override { return snapshots_.ending_job != nullptr; }
   ConfigurationStore::ReplyCallback make_store_callback(StoreRequestId id);
 
   /// The result is thread-safe, and may outlive this object.

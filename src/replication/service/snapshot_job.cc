@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "replication/service/checksum.h"
+#include "util/assert.h"
 #include "util/exception_text.h"
 #include "util/start_thread.h"
 
@@ -38,38 +39,42 @@ struct SnapshotHeader {
   std::uint64_t version = kFirstEntryVersion;
 };
 
+}  // namespace
+
 /// Runs one function over the state, which exchanges chunks with the log thread through a short queue.
 class SnapshotJob {
  public:
-  explicit SnapshotJob(SnapshotContext& context) : context_(context) { context.is_state_lent = true; }
+  enum class Phase { kNotStarted, kRunning, kFinished, kFailed };
+
+  explicit SnapshotJob(SnapshotContext& context) : context_(context) {}
   SnapshotJob(const SnapshotJob&) = delete;
   SnapshotJob& operator=(const SnapshotJob&) = delete;
-  ~SnapshotJob() {
-    {
-      const std::scoped_lock lock(mutex_);
-      is_cancelled_ = true;
-    }
-    changed_.notify_all();
-    if (thread_.joinable()) thread_.join();
-    context_.is_state_lent = false;
-  }
 
   void start(std::function<void()> function, const std::function<void(const std::string&)>& report_failure) {
     const auto run = [this, function = std::move(function), &report_failure] {
       try {
         function();
-        is_finished_ = true;
-        context_.wake();
+        end_job(Phase::kFinished);
       } catch (...) {
         if (!is_cancelled_) report_failure(crpc::detail::describe_current_exception());
+        end_job(Phase::kFailed);
       }
     };
+    phase_ = Phase::kRunning;
     if (!context_.has_thread) return run();
     try {
       thread_ = crpc::detail::start_thread("crpc-snapshot", run);
     } catch (const Error&) {
       report_failure(crpc::detail::describe_current_exception());
+      end_job(Phase::kFailed);
     }
+  }
+  void cancel() {
+    {
+      const std::scoped_lock lock(mutex_);
+      is_cancelled_ = true;
+    }
+    changed_.notify_all();
   }
   /// A failure costs only speed.
   void set_affinity(std::span<const int> cpus) {
@@ -79,7 +84,7 @@ class SnapshotJob {
     for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
     pthread_setaffinity_np(thread_.native_handle(), sizeof(cpu_set), &cpu_set);
   }
-  bool is_finished() const { return is_finished_; }
+  Phase get_phase() const { return phase_; }
 
   // For the log thread.
   bool try_push_chunk(const SnapshotChunk& chunk) {
@@ -97,6 +102,9 @@ class SnapshotJob {
   }
 
   // For the function. They throw Error once the job is cancelled.
+  void throw_if_cancelled() const {
+    if (is_cancelled_.load(std::memory_order_relaxed)) throw Error("the snapshot is no longer needed");
+  }
   void push_chunk(SnapshotChunk chunk) {
     std::unique_lock lock = wait_until([this] { return has_room(); });
     chunks_.push_back(std::move(chunk));
@@ -114,6 +122,10 @@ class SnapshotJob {
  private:
   static constexpr std::size_t kMaxQueuedChunks = 2;
 
+  void end_job(Phase phase) {
+    phase_ = phase;
+    context_.wake();
+  }
   bool has_room() const { return chunks_.size() < kMaxQueuedChunks || !context_.has_thread; }
   SnapshotChunk take_front() {
     SnapshotChunk chunk = std::move(chunks_.front());
@@ -123,7 +135,7 @@ class SnapshotJob {
   std::unique_lock<std::mutex> wait_until(const std::function<bool()>& condition) {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] { return is_cancelled_ || condition(); });
-    if (is_cancelled_) throw Error("the snapshot is no longer needed");
+    throw_if_cancelled();
     return lock;
   }
 
@@ -132,20 +144,41 @@ class SnapshotJob {
   std::condition_variable changed_;
   std::deque<SnapshotChunk> chunks_;
   std::atomic<bool> is_cancelled_{false};
-  std::atomic<bool> is_finished_{false};
+  std::atomic<Phase> phase_{Phase::kNotStarted};
+  /// It is the last member, so that the destructor joins it first.
   std::jthread thread_;
 };
 
-class StateSource final : public SnapshotSource, private SnapshotWriter {
+namespace {
+
+/// Lends the state to a new job, and cancels that job on destruction.
+class JobHandle {
  public:
-  explicit StateSource(SnapshotContext& context) : context_(context), job_(context) {
-    job_.start([this] { write_snapshot(); }, context.report_write_failure);
-    job_.set_affinity(context.source_cpus);
+  explicit JobHandle(SnapshotContext& context)
+      : context_(context), job_(std::make_shared<SnapshotJob>(context)) {
+    CRPC_ASSERT(!context.is_state_lent);
+    context.is_state_lent = true;
+  }
+  JobHandle(const JobHandle&) = delete;
+  JobHandle& operator=(const JobHandle&) = delete;
+  ~JobHandle() {
+    job_->cancel();
+    context_.ending_job = std::move(job_);
+    collect_snapshot_job(context_);
   }
 
-  std::optional<SnapshotChunk> take_chunk() override { return job_.try_pop_chunk(); }
+  SnapshotJob& get_job() const { return *job_; }
 
  private:
+  SnapshotContext& context_;
+  std::shared_ptr<SnapshotJob> job_;
+};
+
+/// The function of a source's job.
+class ChunkWriter final : private SnapshotWriter {
+ public:
+  ChunkWriter(SnapshotContext& context, SnapshotJob& job) : context_(context), job_(job) {}
+
   void write_snapshot() {
     chunk_ = Buffer(kMaxSnapshotChunkBytes);
     write_message(SnapshotHeader{.version = context_.state.get_entry_version()});
@@ -153,7 +186,10 @@ class StateSource final : public SnapshotSource, private SnapshotWriter {
     write_message(extend_checksum(checksum_, get_used_bytes()));
     send_chunk(true);
   }
+
+ private:
   void write_bytes(ByteView bytes) override {
+    job_.throw_if_cancelled();
     while (!bytes.empty()) {
       const std::size_t size = std::min(bytes.size(), kChunkDataBytes - used_bytes_);
       std::memcpy(chunk_.data() + kChunkHeaderBytes + used_bytes_, bytes.data(), size);
@@ -173,30 +209,18 @@ class StateSource final : public SnapshotSource, private SnapshotWriter {
   }
 
   SnapshotContext& context_;
+  SnapshotJob& job_;
   Buffer chunk_;
   std::size_t used_bytes_ = 0;
   /// Of the earlier chunks.
   std::uint64_t checksum_ = 0;
-  SnapshotJob job_;
 };
 
-class StateSink final : public SnapshotSink, private SnapshotReader {
+/// The function of a sink's job.
+class ChunkReader final : private SnapshotReader {
  public:
-  explicit StateSink(SnapshotContext& context) : context_(context), job_(context) {
-    if (context.has_thread) start_job();
-  }
+  ChunkReader(SnapshotContext& context, SnapshotJob& job) : context_(context), job_(job) {}
 
-  bool offer_chunk(const SnapshotChunk& chunk) override {
-    if (!job_.try_push_chunk(chunk)) return false;
-    if (chunk.is_last && !context_.has_thread) start_job();
-    return true;
-  }
-  bool is_finished() override { return job_.is_finished(); }
-
- private:
-  void start_job() {
-    job_.start([this] { read_snapshot(); }, context_.report_read_failure);
-  }
   void read_snapshot() {
     const auto header = read_message<SnapshotHeader>();
     if (header.magic != SnapshotHeader().magic) throw Error("it does not start with the magic number");
@@ -212,7 +236,10 @@ class StateSink final : public SnapshotSink, private SnapshotReader {
     if (trailer != expected_trailer || find_unread_bytes())
       throw Error("it is damaged, or read_snapshot did not read exactly what write_snapshot wrote");
   }
+
+ private:
   void read_bytes(std::span<std::byte> output) override {
+    job_.throw_if_cancelled();
     while (!output.empty()) {
       if (!find_unread_bytes()) throw Error("read_snapshot reads more than write_snapshot wrote");
       const std::size_t size = std::min(output.size(), chunk_.data.bytes.size() - read_offset_);
@@ -235,11 +262,50 @@ class StateSink final : public SnapshotSink, private SnapshotReader {
   }
 
   SnapshotContext& context_;
+  SnapshotJob& job_;
   SnapshotChunk chunk_;
   std::size_t read_offset_ = 0;
   /// Of the earlier chunks.
   std::uint64_t checksum_ = 0;
-  SnapshotJob job_;
+};
+
+class StateSource final : public SnapshotSource {
+ public:
+  explicit StateSource(SnapshotContext& context) : handle_(context) {
+    SnapshotJob& job = handle_.get_job();
+    job.start([&context, &job] { ChunkWriter(context, job).write_snapshot(); }, context.report_write_failure);
+    job.set_affinity(context.source_cpus);
+  }
+
+  std::optional<SnapshotChunk> take_chunk() override { return handle_.get_job().try_pop_chunk(); }
+  bool has_failed() override { return handle_.get_job().get_phase() == SnapshotJob::Phase::kFailed; }
+
+ private:
+  JobHandle handle_;
+};
+
+class StateSink final : public SnapshotSink {
+ public:
+  explicit StateSink(SnapshotContext& context) : context_(context), handle_(context) {
+    if (context.has_thread) start_job();
+  }
+
+  bool offer_chunk(const SnapshotChunk& chunk) override {
+    if (!handle_.get_job().try_push_chunk(chunk)) return false;
+    if (chunk.is_last && !context_.has_thread) start_job();
+    return true;
+  }
+  bool is_finished() override { return handle_.get_job().get_phase() == SnapshotJob::Phase::kFinished; }
+
+ private:
+  void start_job() {
+    SnapshotJob& job = handle_.get_job();
+    job.start([&context = context_, &job] { ChunkReader(context, job).read_snapshot(); },
+              context_.report_read_failure);
+  }
+
+  SnapshotContext& context_;
+  JobHandle handle_;
 };
 
 }  // namespace
@@ -250,6 +316,17 @@ std::unique_ptr<SnapshotSource> start_snapshot_source(SnapshotContext& context) 
 
 std::unique_ptr<SnapshotSink> start_snapshot_sink(SnapshotContext& context) {
   return std::make_unique<StateSink>(context);
+}
+
+void collect_snapshot_job(SnapshotContext& context) {
+  if (context.ending_job && context.ending_job->get_phase() != SnapshotJob::Phase::kRunning)
+    join_snapshot_job(context);
+}
+
+void join_snapshot_job(SnapshotContext& context) {
+  if (!context.ending_job) return;
+  context.ending_job.reset();
+  context.is_state_lent = false;
 }
 
 }  // namespace detail

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -8,6 +9,8 @@
 #include "replication/service/replicated_state.h"
 
 namespace crpc::replication::detail {
+
+class SnapshotJob;
 
 /// What a snapshot job uses of its replica. The callbacks are thread-safe.
 struct SnapshotContext {
@@ -20,12 +23,16 @@ struct SnapshotContext {
   std::span<const int> source_cpus;
   /// Requests a turn of the log thread.
   std::function<void()> wake;
-  /// A failed read stops the replica. A failed write only stalls the copy until it is abandoned: the state is
+  /// A failed read stops the replica. A failed write only ends its copy: the state is
   /// intact, and the same failure on each replica in turn would destroy every copy of it.
   std::function<void(const std::string& reason)> report_read_failure;
   std::function<void(const std::string& reason)> report_write_failure;
-  /// True while a job may use `state`. Only the log thread uses it.
+
+  // Only the log thread uses the rest.
+  /// True while a job may use `state`.
   bool is_state_lent = false;
+  /// The job of a destroyed source or sink, until collect_snapshot_job has seen its end.
+  std::shared_ptr<SnapshotJob> ending_job{};
 };
 
 /// A snapshot is a magic number and a version, the ReplicatedState, and the CRC-64 of all that. These two
@@ -33,5 +40,10 @@ struct SnapshotContext {
 /// storing and acknowledging entries. `context` outlives the result.
 std::unique_ptr<SnapshotSource> start_snapshot_source(SnapshotContext& context);
 std::unique_ptr<SnapshotSink> start_snapshot_sink(SnapshotContext& context);
+
+/// Takes the state back if `context.ending_job` has ended, which calls `context.wake`. Does not block.
+void collect_snapshot_job(SnapshotContext& context);
+/// Blocks until `context.ending_job`, if any, has ended, and takes the state back.
+void join_snapshot_job(SnapshotContext& context);
 
 }  // namespace crpc::replication::detail

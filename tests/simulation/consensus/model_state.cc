@@ -26,24 +26,34 @@ std::uint64_t get_snapshot_word(LogIndex index, std::uint64_t hash, std::uint64_
 
 class ModelState::Source final : public SnapshotSource {
  public:
-  explicit Source(ModelState& state) : state_(state), start_time_(state.events_.get_time()) {
+  explicit Source(ModelState& state)
+      : state_(state), shape_(state.shape_), start_time_(state.events_.get_time()) {
     state_.use_ = Use::kSource;
   }
-  ~Source() override { state_.use_ = Use::kNone; }
+  ~Source() override {
+    state_.use_ = Use::kNone;
+    if (shape_.is_cancellation_slow && chunk_index_ < shape_.chunk_count)
+      state_.release_time_ = get_ready_time();
+  }
 
   std::optional<SnapshotChunk> take_chunk() override {
-    const SnapshotShape& shape = state_.shape_;
-    if (state_.events_.get_time() < start_time_ + shape.chunk_time * (chunk_index_ + 1)) return std::nullopt;
-    const Buffer buffer(shape.chunk_bytes);
+    if (state_.events_.get_time() < get_ready_time() || has_failed()) return std::nullopt;
+    const Buffer buffer(shape_.chunk_bytes);
     for (std::size_t offset = 0; offset < buffer.size(); offset += kWordBytes) {
       const std::uint64_t word = get_snapshot_word(state_.index_, state_.hash_, word_index_++);
       std::memcpy(buffer.data() + offset, &word, kWordBytes);
     }
-    return SnapshotChunk{SharedBytes::from_buffer(buffer), ++chunk_index_ == shape.chunk_count};
+    return SnapshotChunk{SharedBytes::from_buffer(buffer), ++chunk_index_ == shape_.chunk_count};
+  }
+  bool has_failed() override {
+    return chunk_index_ == shape_.failing_chunk_index && state_.events_.get_time() >= get_ready_time();
   }
 
  private:
+  Duration get_ready_time() const { return start_time_ + shape_.chunk_time * (chunk_index_ + 1); }
+
   ModelState& state_;
+  const SnapshotShape shape_;
   Duration start_time_;
   std::size_t chunk_index_ = 0;
   std::uint64_t word_index_ = 0;
@@ -51,11 +61,15 @@ class ModelState::Source final : public SnapshotSource {
 
 class ModelState::Sink final : public SnapshotSink {
  public:
-  explicit Sink(ModelState& state) : state_(state), start_time_(state.events_.get_time()) {
+  explicit Sink(ModelState& state)
+      : state_(state), shape_(state.shape_), start_time_(state.events_.get_time()) {
     state_.use_ = Use::kSink;
     state_.is_valid_ = false;
   }
-  ~Sink() override { state_.use_ = Use::kNone; }
+  ~Sink() override {
+    state_.use_ = Use::kNone;
+    if (shape_.is_cancellation_slow) state_.release_time_ = get_ready_time();
+  }
 
   bool offer_chunk(const SnapshotChunk& chunk) override {
     if (is_busy()) return false;
@@ -68,7 +82,7 @@ class ModelState::Sink final : public SnapshotSink {
         throw Violation("snapshot", fmt::format("word {} is wrong", word_index_));
     }
     has_last_chunk_ = chunk.is_last;
-    if (chunk.is_last && word_index_ * kWordBytes != state_.shape_.chunk_count * state_.shape_.chunk_bytes)
+    if (chunk.is_last && word_index_ * kWordBytes != shape_.chunk_count * shape_.chunk_bytes)
       throw Violation("snapshot", fmt::format("it ends after {} words", word_index_));
     return true;
   }
@@ -76,12 +90,13 @@ class ModelState::Sink final : public SnapshotSink {
   bool is_finished() override { return state_.is_valid_ = has_last_chunk_ && !is_busy(); }
 
  private:
-  bool is_busy() const {
-    const std::uint64_t chunk_count = word_index_ * kWordBytes / state_.shape_.chunk_bytes;
-    return state_.events_.get_time() < start_time_ + state_.shape_.chunk_time * chunk_count;
+  Duration get_ready_time() const {
+    return start_time_ + shape_.chunk_time * (word_index_ * kWordBytes / shape_.chunk_bytes);
   }
+  bool is_busy() const { return state_.events_.get_time() < get_ready_time(); }
 
   ModelState& state_;
+  const SnapshotShape shape_;
   Duration start_time_;
   std::uint64_t word_index_ = 0;
   bool has_last_chunk_ = false;
@@ -109,7 +124,8 @@ std::unique_ptr<SnapshotSink> ModelState::create_sink() {
 }
 
 void ModelState::require_idle(const char* action, bool needs_state) const {
-  if (use_ != Use::kNone) throw Violation("snapshot", fmt::format("{} during a snapshot", action));
+  if (use_ != Use::kNone || is_snapshot_ending())
+    throw Violation("snapshot", fmt::format("{} during a snapshot", action));
   if (needs_state && !is_valid_)
     throw Violation("snapshot", fmt::format("{} after an aborted snapshot", action));
 }

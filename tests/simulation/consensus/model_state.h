@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "replication/consensus/consensus.h"
 #include "simulation/consensus/event_queue.h"
@@ -15,6 +16,10 @@ struct SnapshotShape {
   std::size_t chunk_bytes = 16;
   /// The time to write or to read one chunk.
   Duration chunk_time{};
+  /// A source or sink that is destroyed early still uses the state until the end of its current chunk.
+  bool is_cancellation_slow = false;
+  /// A source fails instead of returning the chunk with this index.
+  std::optional<std::size_t> failing_chunk_index{};
 };
 
 /// A state machine whose state is a hash of all applied entries. It throws Violation if the protocol breaks
@@ -26,6 +31,9 @@ class ModelState {
   LogIndex get_index() const { return index_; }
   std::uint64_t get_hash() const { return hash_; }
   bool is_valid() const { return is_valid_; }
+  bool is_snapshot_ending() const { return events_.get_time() < release_time_; }
+  /// Only the times and the failure may differ between the processes of a shard.
+  void set_shape(const SnapshotShape& shape) { shape_ = shape; }
 
   void apply_entry(const CommittedEntry& committed);
   std::unique_ptr<SnapshotSource> create_source();
@@ -44,6 +52,8 @@ class ModelState {
   std::uint64_t hash_ = 0;
   bool is_valid_ = true;
   Use use_ = Use::kNone;
+  /// When the last destroyed source or sink stops using the state.
+  Duration release_time_{};
 };
 
 }  // namespace crpc::replication::detail::simulation

@@ -25,6 +25,8 @@ class SimulatedProcess final : public ConsensusHost {
   MemberId get_id() const { return id_; }
   Consensus& get_consensus() { return *consensus_; }
   const ModelState& get_state() const { return state_; }
+  /// Applies to the sources and sinks that are created from now on.
+  void set_snapshot_shape(const SnapshotShape& shape) { state_.set_shape(shape); }
   bool is_paused() const { return pause_count_ > 0; }
   /// The last entry that it has on disk, or in memory if it has no disk. Entries without the state that
   /// precedes them count for nothing.
@@ -59,6 +61,7 @@ class SimulatedProcess final : public ConsensusHost {
   void swap_record(StoreRequestId id, const ShardRecord& expected, const ShardRecord& replacement) override;
   std::unique_ptr<SnapshotSource> create_snapshot_source() override;
   std::unique_ptr<SnapshotSink> create_snapshot_sink() override;
+  bool is_snapshot_ending() override { return state_.is_snapshot_ending(); }
 
  private:
   struct Query {

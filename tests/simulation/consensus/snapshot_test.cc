@@ -84,6 +84,19 @@ TEST_F(SnapshotTest, StateThatNeedsLongerThanTheTimeoutIsStillCopied) {
   EXPECT_GT(get_status(kA).counters.copies_abandoned, 0);
 }
 
+TEST_F(SnapshotTest, SourceOfACancelledSnapshotKeepsAcknowledgingEntries) {
+  options.consensus.max_log_bytes = 1 << 20;
+  options.snapshot = {.chunk_count = 1, .chunk_time = milliseconds(400), .is_cancellation_slow = true};
+  start_shard();
+  restart_process(kC);
+  wait_until([&] { return get_status(kA).copy.has_value(); });
+  run_for(milliseconds(10));
+  restart_process(kC);
+  EXPECT_LT(run_load(milliseconds(200), milliseconds(1)), milliseconds(3));
+  ASSERT_TRUE(shard->get_process(kB)->is_snapshot_ending());
+  expect_convergence();
+}
+
 TEST_F(SnapshotTest, BlockedCopyDelaysNoCall) {
   options.consensus.max_log_bytes = 128 << 10;
   start_shard();

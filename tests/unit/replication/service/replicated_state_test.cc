@@ -55,6 +55,7 @@ struct StateHolder {
   void open_connection() { apply_record(RecordKind::kOpen, 0, detail::SecretDigest{}); }
 
   std::string write_snapshot() {
+    detail::join_snapshot_job(context);
     const auto source = detail::start_snapshot_source(context);
     for (std::string bytes;; std::this_thread::yield()) {
       const std::optional<detail::SnapshotChunk> chunk = source->take_chunk();
@@ -64,6 +65,7 @@ struct StateHolder {
   }
   /// Returns the failure, or an empty string.
   std::string read_snapshot(std::string_view bytes, std::size_t chunk_bytes = 100'000) {
+    detail::join_snapshot_job(context);
     failure = {};
     std::future<std::string> future = failure.get_future();
     const auto sink = detail::start_snapshot_sink(context);
@@ -156,6 +158,7 @@ TEST(ReplicatedStateTest, ALargeSnapshotStreamsThroughAFewChunks) {
     while (!abandoned->take_chunk()) std::this_thread::yield();
     EXPECT_TRUE(source.context.is_state_lent);
   }
+  detail::join_snapshot_job(source.context);
   EXPECT_FALSE(source.context.is_state_lent);
   EXPECT_LT(source.statistics.snapshot_bytes_written, 12 << 20);
   StateHolder recipient;
