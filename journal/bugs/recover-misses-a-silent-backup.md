@@ -1,4 +1,4 @@
-# Open: `recover` misses a backup that has not timed out yet
+# `recover` missed a backup that had not timed out yet
 
 **Found by** `crpc-simulate-consensus`, with seed 730198916 (`recovery`).
 
@@ -8,8 +8,10 @@ It did print that recovery loses the updates which that copy lacks, and that the
 **Cause.** The tool asks the addresses in the record, and those that their replicas know. A backup at any other address [makes itself known by its vote requests](recover-misses-a-replica-that-only-answers.md), which start only after its election timeout.
 Stalls raise that to 500 ms. In this seed, the dead primary's delayed heartbeats had reached the backup 180 ms before the tool ran.
 
-**What is lost.** Nothing, until the operator repeats the command with the printed `--accept-loss-after`. That run asks the replicas again, and refuses if it finds a better copy. If it misses the backup too, every confirmed update after the printed entry is lost, although the backup had it.
+**What was lost.** Nothing, until the operator repeats the command with the printed `--accept-loss-after`. That run asks the replicas again, and refuses if it finds a better copy. If it misses the backup too, every confirmed update after the printed entry is lost, although the backup had it.
 
-**No fix was tried.** The tool could wait for the longest election timeout before it proposes a loss.
+**Fix.** Unless a primary serves, the tool waits for twice the longest election timeout that a replica reports, and at least 1 s. It then reads the store and asks the replicas again. The simulated operator does the same.
 
-**Test.** `KnownIssueOperatorRecoveryTest.RecoverFindsABackupBeforeItsElectionTimeout`. One second later, the tool proposes the backup's copy.
+**Cost.** Each run takes that much longer, plus a second timeout if a replica is silent. A hidden backup whose own `election_timeout` is over twice that of the others is still missed, as is one that reaches no listed replica.
+
+**Test.** `OperatorRecoveryTest.RecoverFindsABackupBeforeItsElectionTimeout`.

@@ -1,4 +1,4 @@
-// See journal/bugs/recover-misses-a-silent-backup.md.
+// See journal/bugs/second-recovery-executes-rejected-calls.md.
 
 #include <gtest/gtest-spi.h>
 
@@ -8,38 +8,40 @@
 namespace crpc::replication::detail::simulation {
 namespace {
 
-class KnownIssueOperatorRecoveryTest : public ShardRecoveryTest {};
-
-TEST_F(KnownIssueOperatorRecoveryTest, RecoverFindsABackupBeforeItsElectionTimeout) {
-  options.has_disks = true;
-  start_shard();
-  const ShardRecord earlier = shard->get_stored_record().value();
-  cut_power(kC);
-  move_shard(kA, kB, kD);
-  expect_convergence();
-  commit_command();
-
-  // Only D keeps that command, and the restored record has the former member C instead of D.
-  for (const std::size_t node_index : {kA, kB}) {
+class KnownIssueOperatorRecoveryTest : public ShardRecoveryTest {
+ protected:
+  void replace_disk(std::size_t node_index) {
     cut_power(node_index);
     shard->get_disk(node_index).erase();
+    shard->start_process(node_index);
   }
-  shard->get_store().set_records(kService, {earlier});
-  start_all_processes();
-  run_for(options.consensus.election_timeout / 2);
-  const SimulatedOperator tool(*shard);
-  const crpc_tool::RecoveryProposal proposal = SimulatedOperator::choose_proposal(tool.fetch_report());
-  const auto expect_no_violation = [&] {
-    try {
-      tool.check_proposal(proposal);
-    } catch (const Violation& violation) {
-      ADD_FAILURE() << violation.what();
-    }
-  };
-  EXPECT_NONFATAL_FAILURE(expect_no_violation(), "D has a better copy");
+};
 
+TEST_F(KnownIssueOperatorRecoveryTest, SecondRecoveryKeepsNoEntryThatTheFirstHasDiscarded) {
+  options.has_disks = true;
+  start_shard();
   run_for(seconds(1));
-  EXPECT_EQ(SimulatedOperator::choose_proposal(tool.fetch_report()).source, get_node_address(kD));
+  cut_power(kC);
+  commit_command();
+  run_for(seconds(1));
+  cut_power(kB);
+  replace_disk(kA);
+  shard->start_process(kC);
+  SimulatedOperator tool(*shard);
+  const crpc_tool::RecoveryProposal first = SimulatedOperator::choose_proposal(tool.fetch_delayed_report());
+  ASSERT_EQ(first.source, get_node_address(kC));
+  ASSERT_EQ(tool.execute_proposal(first), "");
+  wait_for_primary();
+  commit_command();
+
+  for (const std::size_t node_index : {kA, kC}) cut_power(node_index);
+  for (const std::size_t node_index : {kA, kC}) replace_disk(node_index);
+  shard->start_process(kB);
+  const crpc_tool::RecoveryProposal second = SimulatedOperator::choose_proposal(tool.fetch_delayed_report());
+  ASSERT_EQ(second.source, get_node_address(kB));
+  EXPECT_THAT(second.description, HasSubstr("calls that have ended as not executed take effect"));
+  const LogIndex kept_index = std::min(second.plan.last_index, second.plan.max_index);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(kept_index, first.plan.last_index), "kept_index");
 }
 
 }  // namespace

@@ -223,6 +223,7 @@ ExitCode run_shard_replace(const Arguments& arguments, const ClusterArguments& c
 }
 
 ExitCode run_shard_recover(const Arguments& arguments, const ClusterArguments& cluster) {
+  std::this_thread::sleep_for(compute_discovery_delay(ShardOperation(arguments, cluster).get_report()));
   ShardOperation operation(arguments, cluster);
   const ShardReport& report = operation.get_report();
   Json details = describe_shard(report);

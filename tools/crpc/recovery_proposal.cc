@@ -90,6 +90,12 @@ void describe_possible_loss(const ShardReport& report, const crpc::replication::
     text +=
         fmt::format(" It has no entry of the epochs {} to {}.", best_copy.last_epoch + 1, report.get_epoch());
   }
+  if (best_copy.last_index > 0 && crpc::replication::get_recovery_generation(best_copy.last_epoch) <
+                                      crpc::replication::get_recovery_generation(report.get_epoch())) {
+    text +=
+        " It precedes an earlier recovery. If that one has discarded some of its entries, calls that have "
+        "ended as not executed take effect now.";
+  }
   for (const ReplicaReport& replica : report.replicas) {
     if (!replica.status || replica.status->role == crpc::replication::ReplicaRole::kFailed ||
         !replica.status->has_state) {
@@ -141,7 +147,10 @@ std::uint64_t find_last_safe_index(const ShardReport& report,
     // Version 0.2.0 states no id, and its directories do not tell a joiner from a member.
     const bool is_member = is_record_current ? copy.member_id == 0 || has_member_data(report.record, copy)
                                              : !copy.known_commit_index;
-    if (is_member && copy.last_epoch == best_copy.last_epoch) index = std::max(index, copy.last_index);
+    const bool is_same_directory =
+        copy.directory_id != 0 && copy.directory_id >> 32 == best_copy.directory_id >> 32;
+    if (is_member && !is_same_directory && copy.last_epoch == best_copy.last_epoch)
+      index = std::max(index, copy.last_index);
   }
   return index;
 }
@@ -187,10 +196,31 @@ const ReplicaReport* find_loss_reporter(const ShardReport& report) {
 
 }  // namespace
 
+crpc::Duration compute_discovery_delay(const ShardReport& report) {
+  if (report.find_primary() != nullptr) return {};
+  // Stalls raise an election timeout to at most this.
+  std::chrono::milliseconds election_timeout(500);
+  for (const ReplicaReport& replica : report.replicas) {
+    if (replica.status)
+      election_timeout =
+          std::max(election_timeout, std::chrono::milliseconds(replica.status->election_timeout_ms));
+  }
+  return 2 * election_timeout;
+}
+
 RecoveryProposal propose_recovery(const ShardReport& report, std::string_view choice) {
   if (std::string refusal = explain_mixed_replicas(report); !refusal.empty()) return {std::move(refusal)};
   const ReplicaReport* best_copy = report.find_best_copy();
   if (best_copy == nullptr || !best_copy->status) return {"no replica with a usable copy answers"};
+  if (const ReplicaReport* other = report.find_better_unusable_copy(); other != nullptr && other->status) {
+    const bool has_failed = other->status->role == crpc::replication::ReplicaRole::kFailed;
+    return {
+        fmt::format("{} has the best log, which {}, but {}. To discard that copy instead, stop that replica",
+                    other->address.to_string(), describe_log_end(*other->status),
+                    has_failed ? "it has failed: remove the cause, and restart it"
+                               : "not its state: wait until it has loaded its checkpoint, or restart it if "
+                                 "it was receiving a snapshot")};
+  }
   const crpc::replication::ReplicaStatus& status = *best_copy->status;
   if (status.epoch == 0 && !report.awaited_shards.empty())
     return {crpc::replication::describe_awaited_shards(report.awaited_shards)};

@@ -33,6 +33,10 @@ struct RecoveryProposal {
   std::optional<UndecidedEntries> undecided_entries;
 };
 
+/// Returns how long to wait after `report` for the one on which a recovery may be based. A backup at an
+/// address that the store has lost contacts the other replicas only after its election timeout.
+crpc::Duration compute_discovery_delay(const ShardReport& report);
+
 /// `choice` is the operator's value of --accept-loss-after, which can select one of `undecided_entries`.
 RecoveryProposal propose_recovery(const ShardReport& report, std::string_view choice = {});
 

@@ -110,6 +110,18 @@ const ReplicaReport* ShardReport::find_best_copy() const {
   return best_copy;
 }
 
+const ReplicaReport* ShardReport::find_better_unusable_copy() const {
+  const ReplicaReport* best_copy = find_best_copy();
+  if (best_copy == nullptr || !best_copy->status || best_copy == find_primary()) return nullptr;
+  for (const ReplicaReport& replica : replicas) {
+    if (replica.status && !is_foreign(replica) &&
+        std::tie(replica.status->last_epoch, replica.status->last_index) >
+            std::tie(best_copy->status->last_epoch, best_copy->status->last_index))
+      return &replica;
+  }
+  return nullptr;
+}
+
 bool ShardReport::is_healthy() const {
   const ReplicaReport* primary = find_primary();
   return primary != nullptr && primary->status && primary->status->is_healthy &&

@@ -40,6 +40,8 @@ struct ShardReport {
   const ReplicaReport* find_primary() const;
   /// Returns the process with the most up-to-date log and a usable state, or null.
   const ReplicaReport* find_best_copy() const;
+  /// Returns a process whose log is more up to date than that, but whose state is not usable, or null.
+  const ReplicaReport* find_better_unusable_copy() const;
   bool is_healthy() const;
   /// Whether only `awaited_shards` keep it from being created.
   bool is_awaiting_shards() const;

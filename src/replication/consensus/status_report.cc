@@ -116,6 +116,7 @@ std::string explain_refusal(const ProcessState& process, const Candidacy& candid
 std::string explain_refusal(const ProcessState& process, const RecordClient& records,
                             const Election& election, const std::optional<Address>& foreign_address) {
   if (process.primary_address && process.hears_primary()) return {};
+  if (process.state == StateCondition::kLoading) return "the replica is loading its checkpoint";
   const ShardRecord* record = records.get_current_record();
   if (record == nullptr || records.is_store_outdated())
     return records.get_error().empty() ? "the shard's record has not been read yet" : records.get_error();

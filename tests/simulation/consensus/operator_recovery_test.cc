@@ -534,6 +534,79 @@ TEST_F(ForeignDirectoryTest, RecoveryFromAForeignCopyCanBeRepeatedUntilItCommits
   expect_recovery_on_own_directories();
 }
 
+// See journal/bugs/recover-misses-a-silent-backup.md.
+TEST_F(OperatorRecoveryTest, RecoverFindsABackupBeforeItsElectionTimeout) {
+  start_operated_shard();
+  const ShardRecord earlier = get_record();
+  cut_power(kC);
+  move_shard(kA, kB, kD);
+  expect_convergence();
+  commit_command();
+
+  // Only D keeps that command, and the restored record has the former member C instead of D.
+  for (const std::size_t node_index : {kA, kB}) {
+    cut_power(node_index);
+    shard->get_disk(node_index).erase();
+  }
+  shard->get_store().set_records(kService, {earlier});
+  start_all_processes();
+  run_for(options.consensus.election_timeout / 2);
+  ASSERT_EQ(propose_recovery().source, get_node_address(kC));
+  EXPECT_EQ(SimulatedOperator::choose_proposal(tool->fetch_delayed_report()).source, get_node_address(kD));
+}
+
+// See journal/bugs/recover-discards-loading-replica.md.
+TEST_F(OperatorRecoveryTest, RecoverRefusesWhileTheBestCopyIsLoading) {
+  options.consensus.checkpoint_log_bytes = 512;
+  start_operated_shard();
+  run_load(seconds(1), milliseconds(5));
+  ASSERT_GT(get_status(kC).counters.checkpoints_written, 0U);
+  cut_all_power();
+  for (const std::size_t node_index : {kA, kB}) shard->get_disk(node_index).erase();
+  start_all_processes();
+  shard->get_process(kC)->set_snapshot_shape({.chunk_time = seconds(1)});
+  const crpc_tool::ShardReport report = tool->fetch_delayed_report();
+  ASSERT_FALSE(get_status(kC).has_state);
+  EXPECT_THAT(SimulatedOperator::choose_proposal(report).refusal,
+              AllOf(HasSubstr("127.0.0.1:7402 has the best log"), HasSubstr("wait until it has loaded")));
+  EXPECT_EQ(get_status(kC).refusal_reason, "the replica is loading its checkpoint");
+
+  run_for(seconds(3));
+  EXPECT_EQ(propose_recovery().source, get_node_address(kC));
+}
+
+TEST_F(OperatorRecoveryTest, RecoverRefusesWhileTheReplicaWithTheBestCopyHasFailed) {
+  start_operated_shard();
+  shard->get_disk(kC).set_capacity(0);
+  commit_command();
+  wait_until([&] { return get_status(kC).role == ConsensusRole::kFailed; });
+  for (const std::size_t node_index : {kA, kB}) {
+    cut_power(node_index);
+    shard->get_disk(node_index).erase();
+  }
+  start_all_processes();
+  EXPECT_THAT(SimulatedOperator::choose_proposal(tool->fetch_delayed_report()).refusal,
+              HasSubstr("it has failed"));
+  shard->kill_process(kC);
+  EXPECT_THAT(propose_recovery().description, HasSubstr("all data is lost"));
+}
+
+// See journal/bugs/recover-counts-one-directory-twice.md.
+TEST_F(OperatorRecoveryTest, CopiesOfOneDirectoryDecideNoEntry) {
+  start_operated_shard();
+  run_for(seconds(1));
+  shard->block_node(kA, 1);
+  shard->get_process(kA)->submit_command(8);
+  run_for(milliseconds(10));
+  cut_power(kA);
+  shard->block_node(kA, -1);
+  wait_for_primary();
+  commit_command();
+  const DiskImage image = shard->get_disk(kA).save_image();
+  restart_from_copies({image, image, image});
+  EXPECT_TRUE(crpc_tool::propose_recovery(tool->fetch_delayed_report()).undecided_entries);
+}
+
 TEST_F(OperatorRecoveryTest, DirectoryRejectsAnotherShardCount) {
   start_operated_shard();
   cut_all_power();

@@ -219,11 +219,13 @@ class SeedRun {
   /// The tool may miss some copies, so that those have committed entries that the new history lacks.
   bool recover_shard() {
     operator_.unreachable_nodes = random_.draw_event(0.6) ? 0 : random_.draw_integer();
-    const crpc_tool::ShardReport report = operator_.fetch_report();
+    const crpc_tool::ShardReport report = operator_.fetch_delayed_report();
     operator_.unreachable_nodes.reset();
     const bool accepts_loss = !has_every_member(report);
     const crpc_tool::RecoveryProposal proposal = SimulatedOperator::choose_proposal(report, accepts_loss);
     operator_.check_proposal(proposal);
+    if (const crpc_tool::ReplicaReport* replica = report.find_better_unusable_copy())
+      shard_.kill_process(get_node_index(replica->address));
     if (report.find_best_copy() == nullptr) {
       // A process that has read a part of a snapshot gets its state back by a restart.
       for (const crpc_tool::ReplicaReport& replica : report.replicas)

@@ -44,6 +44,11 @@ crpc_tool::ShardReport SimulatedOperator::fetch_report() const {
   return report;
 }
 
+crpc_tool::ShardReport SimulatedOperator::fetch_delayed_report() const {
+  shard_.get_events().run_for(crpc_tool::compute_discovery_delay(fetch_report()));
+  return fetch_report();
+}
+
 crpc_tool::RecoveryProposal SimulatedOperator::choose_proposal(const crpc_tool::ShardReport& report,
                                                                bool discards_entries) {
   crpc_tool::RecoveryProposal proposal = crpc_tool::propose_recovery(report);

@@ -16,6 +16,8 @@ class SimulatedOperator {
 
   /// The store must have a record. A paused process does not answer.
   crpc_tool::ShardReport fetch_report() const;
+  /// As the tool, it first runs the shard for the discovery delay. It must not be called inside an event.
+  crpc_tool::ShardReport fetch_delayed_report() const;
   /// Returns why the tool or the replica has refused, or an empty string. Without `accepts_loss`, the
   /// recovery must keep every committed entry.
   std::string execute_proposal(const crpc_tool::RecoveryProposal& proposal, bool accepts_loss = true);
