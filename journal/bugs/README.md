@@ -17,12 +17,12 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Clients that fetch their results after a takeover cause further handovers](resolving-clients-cause-handovers.md)
 - [A default session kept 32 calls in flight to a shard with slow commits](default-session-keeps-32-slots.md)
 - [Jitter between replicas slows a rebuild (open)](jitter-slows-rebuild.md)
-- [A slow copy never finishes with a small `max_log_bytes` (open)](slow-copy-never-finishes.md)
+- [A slow copy never finished with a small `max_log_bytes`](slow-copy-never-finishes.md)
 - [A backup that gets no entries counts as healthy (open)](stuck-backup-counts-as-healthy.md)
-- [Lagging backups stop checkpoints (open)](lag-stops-checkpoints.md)
-- [A replica in a restart loop stops the others' checkpoints (open)](restart-loop-starves-checkpoints.md)
+- [Lagging backups stopped checkpoints](lag-stops-checkpoints.md)
+- [A replica in a restart loop stopped the others' checkpoints](restart-loop-starves-checkpoints.md)
 - [A backup's unapplied commands prolong a takeover (open)](slow-backups-prolong-takeover.md)
-- [A failed `write_snapshot` makes the primary refuse calls (open)](failed-snapshot-stops-primary.md)
+- [A failed `write_snapshot` made the primary refuse calls](failed-snapshot-stops-primary.md)
 - [Cancelling a snapshot blocked the log thread](cancelled-snapshot-blocks-log-thread.md)
 - [A replica whose log thread hangs passes its probes (open)](hung-log-thread-reported-ready.md)
 - [A backup whose disk hangs is ready (open)](hung-disk-counts-as-healthy.md)

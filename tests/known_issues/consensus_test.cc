@@ -53,19 +53,6 @@ TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreAllowsNoRebuildByADeposedPrim
   EXPECT_NONFATAL_FAILURE(expect_no_violation(), "changed-entry");
 }
 
-class KnownIssueSnapshotTest : public ShardFixture {};
-
-/// See journal/bugs/slow-copy-never-finishes.md.
-TEST_F(KnownIssueSnapshotTest, SlowCopyFinishesUnderLoadWithASmallLog) {
-  options.consensus.max_log_bytes = 64 << 10;
-  options.snapshot = {.chunk_count = 10, .chunk_bytes = 1024, .chunk_time = milliseconds(80)};
-  start_shard();
-  restart_process(kC);
-  run_load(seconds(5), milliseconds(1), 2048);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(shard->is_healthy()), "is_healthy");
-  expect_convergence();  // Without the load, the copy finishes.
-}
-
 class KnownIssueShardStatusTest : public ShardFixture {};
 
 /// See journal/bugs/stuck-backup-counts-as-healthy.md.

@@ -342,6 +342,10 @@ class Consensus::Implementation {
     }
     process_.send_response(request.token, snapshot_receiver_.handle_chunk(std::move(chunk)));
   }
+  void answer_request(const ReceivedRequest& request, const CopyReport& report) {
+    if (primary_) primary_->handle_copy_report(request.header.sender.id, report);
+    process_.send_response(request.token, Rejection{});
+  }
   template <class Response>
   void answer_request(const ReceivedRequest& request, const Response&) {
     ++process_.counters.rejected_messages;

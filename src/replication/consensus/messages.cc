@@ -67,6 +67,8 @@ auto tie_fields(Value& value) {  // NOLINT(readability-function-cognitive-comple
     return std::tie(value.order, value.position, value.chunk_index, value.chunk);
   } else if constexpr (std::same_as<Type, ChunkResponse>) {
     return std::tie(value.copy_id, value.received_count, value.consumed_count);
+  } else if constexpr (std::same_as<Type, CopyReport>) {
+    return std::tie(value.copy_id, value.condition);
   } else {
     static_assert(std::same_as<Type, Rejection>);
     return std::tie();
@@ -186,6 +188,7 @@ class MessageReader {
   static bool get_max_value(bool) { return true; }
   static StateCondition get_max_value(StateCondition) { return StateCondition::kMissing; }
   static LeaveState get_max_value(LeaveState) { return LeaveState::kPermitted; }
+  static CopyCondition get_max_value(CopyCondition) { return CopyCondition::kFailed; }
 
   template <class Value>
   bool is_valid(const Value&) const {

@@ -161,13 +161,27 @@ struct ChunkResponse {
   std::uint64_t consumed_count = 0;
 };
 
-/// Answers a request of an earlier epoch or of another shard. The header says which.
+/// Answers a request of an earlier epoch or of another shard, which the header tells, and a CopyReport.
 struct Rejection {};
 
+enum class CopyCondition : std::uint8_t {
+  kWriting,  ///< The source waits for the application's next chunk.
+  kSending,  ///< A working connection is still delivering the source's chunks.
+  kBusy,     ///< A cancelled snapshot still uses the state of the source or the recipient.
+  kFailed,   ///< The source will send no further chunk.
+};
+
+/// Tells the primary, at each tick, why a copy makes no progress. A primary of release 0.2.0 ignores it as
+/// malformed, and waits for the copy's timeout.
+struct CopyReport {
+  std::uint64_t copy_id = 0;
+  CopyCondition condition = CopyCondition::kWriting;
+};
+
 /// The index of an alternative is its type on the wire.
-using MessageBody =
-    std::variant<AppendRequest, HeartbeatRequest, VoteRequest, SealRequest, FetchRequest, ChunkRequest,
-                 BackupReport, VoteResponse, SealResponse, FetchResponse, ChunkResponse, Rejection>;
+using MessageBody = std::variant<AppendRequest, HeartbeatRequest, VoteRequest, SealRequest, FetchRequest,
+                                 ChunkRequest, BackupReport, VoteResponse, SealResponse, FetchResponse,
+                                 ChunkResponse, Rejection, CopyReport>;
 
 struct Message {
   MessageHeader header;

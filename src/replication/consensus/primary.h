@@ -42,6 +42,9 @@ class Primary {
   /// For a newer record of the same epoch.
   void update_record(const ShardRecord& record);
   void handle_report(const Member& sender, BackupReport report);
+  void handle_copy_report(MemberId sender_id, const CopyReport& report) {
+    copies_.handle_report(sender_id, report);
+  }
   void excuse_silence() { quorum_time_ = process_.now; }
   void handle_tick(const BackupReport& own_report);
   /// Tells a process that is not a peer where the primary runs. Its report is ignored.

@@ -21,10 +21,18 @@ void SnapshotSender::handle_response(const Member& sender, const ChunkResponse& 
 }
 
 void SnapshotSender::handle_tick() {
-  if (!transfer_) return;
+  const CopyOrder& order = process_.copy_order;
+  if (!transfer_ || transfer_->order.id != order.id) {
+    const bool needs_state = order.source_id == process_.self.id ||
+                             (order.recipient.id == process_.self.id && !order.is_checkpoint);
+    if (needs_state && process_.host.is_snapshot_ending()) report_condition(CopyCondition::kBusy);
+    return;
+  }
   Transfer& transfer = *transfer_;
+  if (transfer.has_failed) return report_condition(CopyCondition::kFailed);
   if (transfer.chunks.empty()) {
     transfer.progress_time = process_.now;
+    if (is_writing() && transfer.has_window()) report_condition(CopyCondition::kWriting);
     // The recipient tells of room in its window only in a response.
     if (is_writing() && transfer.consumed_count < transfer.received_count) send_chunk(0, std::nullopt);
     return;
@@ -32,8 +40,10 @@ void SnapshotSender::handle_tick() {
   // On a slow path, a repetition would only queue behind the chunks that it repeats.
   const Duration min_age = process_.options.election_timeout / 2;
   if (process_.now - transfer.progress_time > min_age &&
-      process_.host.is_delivering_request(transfer.order.recipient.address, Lane::kSnapshot, min_age))
+      process_.host.is_delivering_request(transfer.order.recipient.address, Lane::kSnapshot, min_age)) {
     transfer.progress_time = process_.now - min_age;
+    report_condition(CopyCondition::kSending);
+  }
   // Progress does not reset the backoff: on a slow link, each chunk would cause the repetition of a window.
   const Duration timeout =
       2 * process_.options.election_timeout * (1 << std::min(transfer.retransmission_count, 4));
@@ -59,7 +69,12 @@ void SnapshotSender::poll() {
     snapshot_bytes_ = 0;
   }
   Transfer& transfer = *transfer_;
-  while (is_writing() && transfer.get_sent_count() < transfer.consumed_count + kSnapshotWindowChunks) {
+  if (is_writing() && transfer.source->has_failed()) {
+    transfer.source.reset();
+    transfer.chunks.clear();
+    transfer.has_failed = true;
+  }
+  while (is_writing() && transfer.has_window()) {
     std::optional<SnapshotChunk> chunk = transfer.source->take_chunk();
     if (!chunk) break;
     CRPC_ASSERT(chunk->data.bytes.size() <= kMaxSnapshotChunkBytes);
@@ -69,6 +84,12 @@ void SnapshotSender::poll() {
     send_new_chunk(*chunk);
     transfer.chunks.push_back(std::move(*chunk));
   }
+}
+
+void SnapshotSender::report_condition(CopyCondition condition) {
+  if (process_.primary_address)
+    process_.send_request(*process_.primary_address, Lane::kControl,
+                          CopyReport{process_.copy_order.id, condition});
 }
 
 // Copying a chunk would delay the commits that wait for this thread. A repetition copies it, because the host

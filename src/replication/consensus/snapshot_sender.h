@@ -28,8 +28,9 @@ class SnapshotSender {
   struct Transfer {
     CopyOrder order;
     LogPosition position;
-    /// Null after the last chunk.
+    /// Null after the last chunk, and after a failure.
     std::unique_ptr<SnapshotSource> source;
+    bool has_failed = false;
     /// The chunks from received_count on.
     std::deque<SnapshotChunk> chunks{};
     std::uint64_t received_count = 0;
@@ -38,8 +39,11 @@ class SnapshotSender {
     int retransmission_count = 0;
 
     std::uint64_t get_sent_count() const { return received_count + chunks.size(); }
+    bool has_window() const { return get_sent_count() < consumed_count + kSnapshotWindowChunks; }
   };
 
+  /// Tells the primary why the current CopyOrder makes no progress.
+  void report_condition(CopyCondition condition);
   void send_new_chunk(const SnapshotChunk& chunk);
   void send_chunk(std::uint64_t chunk_index, std::optional<SnapshotChunk> chunk);
 

@@ -29,7 +29,8 @@ std::vector<agreement::Message> create_sample_messages() {
       agreement::SealResponse{true, log},
       agreement::FetchResponse{batch},
       agreement::ChunkResponse{1, 2, 3},
-      agreement::Rejection{}};
+      agreement::Rejection{},
+      agreement::CopyReport{1, agreement::CopyCondition::kFailed}};
   std::vector<agreement::Message> messages;
   messages.reserve(bodies.size());
   for (const agreement::MessageBody& body : bodies)

@@ -162,5 +162,157 @@ TEST_F(SnapshotTest, CheckpointsBoundEveryDirectoryWithoutPausingThePrimary) {
   expect_convergence();
 }
 
+TEST_F(SnapshotTest, DirectoriesKeepTheirDocumentedSizeIfTheLogOutpacesTheCheckpoints) {
+  options.has_disks = true;
+  options.consensus.max_log_bytes = 512 << 10;
+  options.consensus.checkpoint_log_bytes = options.consensus.max_log_bytes / 2;
+  // A snapshot is written at 1 MB/s, and the load offers 10 MB/s.
+  options.snapshot = {.chunk_count = 128, .chunk_bytes = 1024, .chunk_time = milliseconds(1)};
+  start_shard();
+  std::uint64_t max_bytes = 0;
+  for (int step = 0; step < 130; ++step) {
+    EXPECT_LT(run_load(milliseconds(30), microseconds(100), kPayloadBytes), milliseconds(25));
+    for (const std::size_t node_index : {kA, kB, kC})
+      max_bytes = std::max(max_bytes, shard->get_disk(node_index).get_file_system().get_used_bytes());
+  }
+  EXPECT_LT(max_bytes, 4 * (128 << 10) + 3 * options.consensus.max_log_bytes);
+}
+
+/// It keeps the default limits and timeouts.
+using DefaultSnapshotTest = ShardFixture;
+
+TEST_F(DefaultSnapshotTest, SlowCopyFinishesUnderLoadWithASmallLog) {
+  options.consensus.max_log_bytes = 64 << 10;
+  options.snapshot = {.chunk_count = 10, .chunk_bytes = 1024, .chunk_time = milliseconds(80)};
+  start_shard();
+  restart_process(kC);
+  run_load(seconds(5), milliseconds(1), 2048);
+  EXPECT_TRUE(shard->is_healthy());
+  expect_convergence();
+}
+
+TEST_F(DefaultSnapshotTest, CheckpointsContinueWhileAReplicaWithAFullDiskKeepsRestarting) {
+  options.has_disks = true;
+  options.consensus.max_log_bytes = 256 << 10;
+  options.consensus.checkpoint_log_bytes = 128 << 10;
+  options.snapshot = {.chunk_count = 8, .chunk_bytes = 8 << 10};
+  start_shard();
+  const auto run_commands = [&](Duration duration) { run_load(duration, milliseconds(2), 1024); };
+  const auto count_checkpoints = [&] {
+    return get_status(kA).counters.checkpoints_written + get_status(kB).counters.checkpoints_written;
+  };
+  shard->kill_process(kC);
+  shard->get_disk(kC).erase();
+  shard->get_disk(kC).set_capacity(32 << 10);
+  run_commands(seconds(1));
+  ASSERT_GE(count_checkpoints(), 4);  // They are written while C stays down.
+
+  const auto run_until_disk_is_full = [&] {
+    shard->start_process(kC);
+    for (int count = 0; count < 500 && get_status(kC).role != ConsensusRole::kFailed; ++count)
+      run_commands(milliseconds(2));
+    ASSERT_THAT(get_status(kC).refusal_reason, HasSubstr("the data directory has failed"));
+    shard->kill_process(kC);
+    run_commands(milliseconds(100));
+  };
+  run_until_disk_is_full();
+  const std::uint64_t previous_count = count_checkpoints();
+  const std::uint64_t previous_commit_count = count_commits();
+  for (int count = 0; count < 20; ++count) run_until_disk_is_full();
+  // A checkpoint is due on each of A and B after 128 commands.
+  ASSERT_GT(count_commits(), previous_commit_count + 900);
+  EXPECT_GE(count_checkpoints(), previous_count + 4);
+}
+
+TEST_F(DefaultSnapshotTest, FailuresOfAllSourcesAreRetriedWithBackoffAndDelayFewCalls) {
+  options.snapshot.failing_chunk_index = 1;
+  start_shard();
+  restart_process(kC);
+  EXPECT_LT(run_load(seconds(120), milliseconds(10)), milliseconds(30));
+  EXPECT_GT(get_status(kA).counters.snapshot_bytes_sent, 0);
+  EXPECT_LT(get_status(kA).counters.copies_abandoned, 25);
+  shard->get_process(kB)->set_snapshot_shape({});
+  run_for(options.consensus.copy_timeout);
+  expect_convergence();
+}
+
+TEST_F(DefaultSnapshotTest, PrimarySuppliesTheSnapshotOnlyAfterTheBackupHasFailedFor30Seconds) {
+  start_shard();
+  shard->get_process(kB)->set_snapshot_shape({.failing_chunk_index = 0});
+  restart_process(kC);
+  run_for(seconds(29));
+  EXPECT_EQ(get_status(kA).counters.snapshot_bytes_sent, 0);
+  expect_convergence();
+}
+
+TEST_F(DefaultSnapshotTest, PrimaryTakesItsCheckpointsFromTheBackupThatDoesNotFail) {
+  options.has_disks = true;
+  options.consensus.checkpoint_log_bytes = 64 << 10;
+  start_shard();
+  shard->get_process(kB)->set_snapshot_shape({.failing_chunk_index = 0});
+  EXPECT_LT(run_load(seconds(2), milliseconds(1), 1024), milliseconds(5));
+  // One is due after each 57 commands.
+  EXPECT_GT(get_status(kA).counters.checkpoints_written, 15);
+  EXPECT_GT(get_status(kC).counters.checkpoints_written, 15);
+}
+
+TEST_F(DefaultSnapshotTest, PrimaryDoesNotReplaceASourceThatNeeds35SecondsForItsFirstChunk) {
+  start_shard();
+  options.snapshot.chunk_time = seconds(35);
+  options.snapshot.is_cancellation_slow = true;
+  shard->get_process(kB)->set_snapshot_shape(options.snapshot);
+  restart_process(kC);
+  EXPECT_LT(run_load(seconds(240), milliseconds(50)), milliseconds(50));
+  EXPECT_TRUE(shard->is_healthy());
+}
+
+TEST_F(DefaultSnapshotTest, PrimaryReplacesASourceThatHangs) {
+  start_shard();
+  shard->get_process(kB)->set_snapshot_shape({.chunk_time = seconds(3600), .is_cancellation_slow = true});
+  restart_process(kC);
+  EXPECT_LE(run_load(seconds(320), milliseconds(50)), milliseconds(50));
+  EXPECT_TRUE(get_status(kC).is_ready);
+}
+
+TEST_F(DefaultSnapshotTest, RecipientWhoseSnapshotHangsNeverMakesThePrimaryTheSource) {
+  start_shard();
+  restart_process(kC);
+  shard->get_process(kC)->set_snapshot_shape({.chunk_time = seconds(3600), .is_cancellation_slow = true});
+  EXPECT_LT(run_load(seconds(400), milliseconds(50)), milliseconds(50));
+  ASSERT_TRUE(shard->get_process(kC)->is_snapshot_ending());
+  EXPECT_EQ(get_status(kA).counters.snapshot_bytes_sent, 0);
+}
+
+TEST_F(DefaultSnapshotTest, PrimaryThatIsBlockedByItsCancelledSnapshotHandsOver) {
+  start_shard();
+  shard->get_process(kA)->set_snapshot_shape({.chunk_time = seconds(3600), .is_cancellation_slow = true});
+  shard->get_process(kB)->set_snapshot_shape({.failing_chunk_index = 0});
+  restart_process(kC);
+  wait_until([&] { return !get_consensus(kA).is_serving(); }, seconds(60));
+  shard->kill_process(kC);
+  run_for(seconds(1));
+  EXPECT_TRUE(get_consensus(kB).is_serving());
+  commit_command();
+}
+
+TEST_F(DefaultSnapshotTest, PrimaryPausesForOneTimeoutIfNoSourceReachesTheRecipient) {
+  start_shard();
+  for (const std::size_t node_index : {kA, kB}) shard->block_link(node_index, kC, kSnapshotLane, 1);
+  restart_process(kC);
+  EXPECT_LT(run_load(seconds(120), milliseconds(50)), options.consensus.copy_timeout + milliseconds(100));
+  EXPECT_GT(get_status(kA).counters.snapshot_bytes_sent, 0);
+}
+
+TEST_F(DefaultSnapshotTest, TakeoverDoesNotWaitForACancelledCheckpoint) {
+  options.has_disks = true;
+  options.consensus.checkpoint_log_bytes = 64 << 10;
+  options.snapshot = {.chunk_count = 1, .chunk_time = seconds(6), .is_cancellation_slow = true};
+  start_shard();
+  run_load(milliseconds(200), milliseconds(1), 1024);
+  ASSERT_TRUE(get_status(kA).copy);
+  shard->kill_process(kA);
+  EXPECT_LT(run_load(seconds(1), milliseconds(1)), milliseconds(150));
+}
+
 }  // namespace
 }  // namespace crpc::replication::detail::simulation

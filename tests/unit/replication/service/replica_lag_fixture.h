@@ -1,0 +1,50 @@
+#pragma once
+
+#include "unit/replication/service/shard_fixture.h"
+
+namespace crpc::replication::test {
+
+/// Replica 0 is the first primary. A command changes no state unless its input starts with "store".
+class ReplicaLagFixture : public ShardFixture {
+ protected:
+  ReplicaLagFixture() {
+    configure_replica = [this](ListReplica& application) {
+      application.machine.command_hook = [this, &application](Operation& command) {
+        if (as_text(command.get_input()).starts_with("store")) return false;
+        for (std::size_t index = 0; index < kReplicaCount; ++index) {
+          if (get_machine(index).find_replica() == &application.replica)
+            get_node(index).consume_cpu_time(index == 0 ? primary_apply_time : backup_apply_time, 1);
+        }
+        return true;
+      };
+    };
+  }
+
+  /// Starts one command per `interval`, and records `longest_gap`.
+  void run_load(Duration duration, Duration interval, std::size_t input_bytes = 8) {
+    const std::string input(input_bytes, 'x');
+    for (Duration time{}; time < duration; time += interval) {
+      session.call(kAppendMethod, as_bytes(input), {.timeout = 1s}, [gap = gap](const CallResult& result) {
+        if (result.is_ok()) *gap = {};
+      });
+      simulation.run_for(interval);
+      *gap += interval;
+      longest_gap = std::max(longest_gap, *gap);
+    }
+  }
+  std::int64_t get_longest_gap_ms() const { return longest_gap / 1ms; }
+  std::uint64_t count_checkpoints(std::size_t index) {
+    return get_replica(index).get_statistics().checkpoints_written;
+  }
+  std::uint64_t count_commands(std::size_t index) {
+    return get_replica(index).get_statistics().commands_applied;
+  }
+
+  Duration primary_apply_time{};
+  Duration backup_apply_time{};
+  /// The time since the last successful call of run_load. Callbacks can outlive the fixture's members.
+  std::shared_ptr<Duration> gap = std::make_shared<Duration>();
+  Duration longest_gap{};
+};
+
+}  // namespace crpc::replication::test

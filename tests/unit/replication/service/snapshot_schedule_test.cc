@@ -1,0 +1,54 @@
+// Checkpoints and copies in shards in which a replica is slow, or a snapshot fails.
+
+#include "unit/replication/service/replica_lag_fixture.h"
+
+namespace crpc::replication::test {
+namespace {
+
+using SnapshotScheduleTest = ReplicaLagFixture;
+
+TEST_F(SnapshotScheduleTest, CheckpointsContinueWhileBothBackupsApplySlowly) {
+  options.replica.data_directory = "data";
+  options.replica.max_log_bytes = 8 << 20;
+  primary_apply_time = 1ms;
+  backup_apply_time = 4ms;
+  start_shard();
+  run_load(400ms, 2ms, 64 << 10);
+  const auto count_all_checkpoints = [&] {
+    return count_checkpoints(0) + count_checkpoints(1) + count_checkpoints(2);
+  };
+  const std::uint64_t previous_count = count_all_checkpoints();
+  // These commands have 12.5 MiB, and a checkpoint is due after each 4 MiB.
+  run_load(400ms, 2ms, 64 << 10);
+  ASSERT_GT(count_commands(0), 380);
+  EXPECT_GT(count_all_checkpoints(), previous_count);
+}
+
+TEST_F(SnapshotScheduleTest, BackupBehindASlowLinkWritesCheckpoints) {
+  options.replica.data_directory = "data";
+  options.replica.max_log_bytes = 24 << 20;
+  start_shard();
+  // The link carries about 60% of the 105 Mbit/s that the shard logs.
+  get_node(2).set_ingress_rate(85e6);
+  run_load(3500ms, 5ms, 64 << 10);
+  // A checkpoint is due after 192 commands.
+  ASSERT_GT(count_commands(2), 300);
+  ASSERT_GT(count_checkpoints(1), 1);
+  EXPECT_GT(count_checkpoints(2), 0);
+}
+
+TEST_F(SnapshotScheduleTest, PrimaryServesAfterWriteSnapshotHasThrown) {
+  options.replica.max_log_bytes = 64 << 10;
+  start_shard();
+  // The log then no longer starts at the first entry, so a restarted replica needs a snapshot.
+  ASSERT_EQ(append_item("store" + std::string(256 << 10, 'x')), "1");
+  simulation.run_for(100ms);
+  get_state(0).is_snapshot_broken = get_state(1).is_snapshot_broken = true;
+  get_node(2).restart();
+  run_load(45s, 100ms);
+  ASSERT_THAT(log_text, HasSubstr("writing a snapshot failed"));
+  EXPECT_LT(get_longest_gap_ms(), 1000);
+}
+
+}  // namespace
+}  // namespace crpc::replication::test
