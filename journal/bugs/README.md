@@ -16,7 +16,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A primary with a lossy link never hands over, and an unreachable one does so late](lossy-primary-never-hands-over.md)
 - [Clients that fetch their results after a takeover cause further handovers](resolving-clients-cause-handovers.md)
 - [A default session kept 32 calls in flight to a shard with slow commits](default-session-keeps-32-slots.md)
-- [Jitter between replicas slows a rebuild (open)](jitter-slows-rebuild.md)
+- [Jitter between replicas slowed a rebuild](jitter-slows-rebuild.md)
 - [A slow copy never finished with a small `max_log_bytes`](slow-copy-never-finishes.md)
 - [A backup that gets no entries counts as healthy (open)](stuck-backup-counts-as-healthy.md)
 - [Lagging backups stopped checkpoints](lag-stops-checkpoints.md)

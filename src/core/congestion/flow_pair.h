@@ -22,6 +22,7 @@ class FlowPair {
   const Pacer& get_pacer(TrafficClass traffic_class) const {
     return (traffic_class == TrafficClass::kSmall ? small_ : *bulk_).get_pacer();
   }
+  bool has_recent_small_call() const { return shared_bulk_bytes_ > 0; }
   bool has_bulk_flow() const { return bulk_ != nullptr; }
   /// Most connections never have a transfer.
   void start_bulk_flow() {

@@ -24,6 +24,9 @@ constexpr int kShortTimeoutRatio = 8;
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
 constexpr int kMaxPeerOrder = 13;
+/// Packets are settled in order, so the retransmission of a small call waits for the earlier ones of a
+/// transfer.
+constexpr Duration kMaxSmallCallWait = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -96,14 +99,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
     timer_start_time_ = arrival_time;
     probe_time_ = arrival_time + std::max(get_first_probe_interval(), hold_duration);
   }
-  if (acked < largest_acked_) {
-    // A reordered ack can still cover packets that have left the mask of the later one.
-    for (std::uint64_t number = first_packet_number_; number <= acked; ++number) {
-      if (acked - number < 64 && ((ack.ack_mask >> (acked - number)) & 1) != 0)
-        mark_received(get_packet(number));
-    }
-    return;
-  }
+  if (acked < largest_acked_) return handle_late_ack(ack, arrival_time);
 
   const std::uint64_t advance = acked - largest_acked_;
   std::uint64_t new_bits = ack.ack_mask & ~(advance < 64 ? ack_mask_ << advance : 0);
@@ -115,9 +111,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
     if (first_packet_number_ + distance <= acked) mark_received(get_packet(acked - distance));
     if (distance < advance) continue;
     ++late_count;
-    const Duration lag = request_gaps_.record_late_packet(acked - distance, arrival_time);
-    // A lost reply may have acked the packet much earlier.
-    if (!is_reply_after_gap_) record_reordering(lag);
+    record_late_request(acked - distance, arrival_time);
   }
   if (advance == 0) return;
 
@@ -125,9 +119,11 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
   if (const std::uint64_t missing_count = advance - (new_count - late_count); missing_count > 0)
     request_gaps_.record_gap(largest_acked_ + 1, missing_count, arrival_time, rtt_.get_smoothed_rtt());
 
+  const TimePoint small_loss_time = arrival_time + get_reorder_window();
+  const TimePoint bulk_loss_time = arrival_time + get_bulk_reorder_window();
   for (std::uint64_t number = std::max(largest_acked_ + 1, first_packet_number_); number <= acked; ++number) {
     SentPacket& packet = get_packet(number);
-    packet.loss_time = arrival_time + get_reorder_window();
+    packet.loss_time = packet.traffic_class == TrafficClass::kBulk ? bulk_loss_time : small_loss_time;
     UnsampledPackets& unsampled = unsampled_[static_cast<std::size_t>(packet.traffic_class)];
     unsampled = {unsampled.byte_count + packet.cost_bytes, packet.send_time};
   }
@@ -146,6 +142,25 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
   const bool has_unacked_packets = acked < last_awaited_packet_number_;
   timer_start_time_ = arrival_time;
   probe_time_ = has_unacked_packets ? arrival_time + get_first_probe_interval() : TimePoint::max();
+}
+
+void LossRecovery::handle_late_ack(const AckHeader& ack, TimePoint arrival_time) {
+  const std::uint64_t acked = ack.largest_acked;
+  for (std::uint64_t bits = ack.ack_mask; bits != 0; bits &= bits - 1) {
+    const std::uint64_t number = acked - static_cast<std::uint64_t>(std::countr_zero(bits));
+    if (number < first_packet_number_ || number > acked) return;
+    if (get_packet(number).is_received) continue;
+    mark_received(get_packet(number));
+    if (largest_acked_ - number < 64) ack_mask_ |= std::uint64_t{1} << (largest_acked_ - number);
+    record_late_request(number, arrival_time);
+  }
+}
+
+void LossRecovery::record_late_request(std::uint64_t packet_number, TimePoint arrival_time) {
+  const Duration lag = request_gaps_.record_late_packet(packet_number, arrival_time);
+  request_gaps_.record_lag(lag, rtt_.get_smoothed_rtt());
+  // A lost reply may have acked the packet much earlier.
+  if (!is_reply_after_gap_) record_reordering(lag);
 }
 
 void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& ack, Duration hold_duration,
@@ -188,7 +203,11 @@ void LossRecovery::apply_sample() {
 
 void LossRecovery::record_reply(std::uint64_t number, std::uint64_t highest_number, TimePoint arrival_time) {
   is_reply_after_gap_ = number > highest_number + 1;
-  if (number < highest_number) return record_reordering(reply_gaps_.record_late_packet(number, arrival_time));
+  if (number < highest_number) {
+    const Duration lag = reply_gaps_.record_late_packet(number, arrival_time);
+    reply_gaps_.record_lag(lag, rtt_.get_smoothed_rtt());
+    return record_reordering(lag);
+  }
   reply_gaps_.record_packets(number - highest_number);
   if (!is_reply_after_gap_) return;
   has_loss_since_probe_ = true;
@@ -200,6 +219,18 @@ void LossRecovery::record_reply(std::uint64_t number, std::uint64_t highest_numb
 void LossRecovery::record_reordering(Duration lag) {
   lag = std::min(lag, rtt_.get_smoothed_rtt());
   reorder_window_ = std::max(reorder_window_, lag + lag / 2 + kTimerGranularity);
+}
+
+// A retransmission is faster than a lag of over a round trip, so only a transfer waits for one, and only if
+// so many packets lag that their false losses would throttle it.
+Duration LossRecovery::get_bulk_reorder_window() const {
+  const Duration window = get_reorder_window();
+  // The bytes of a late PULL can be late too.
+  const Duration lag = request_gaps_.get_frequent_lag() + reply_gaps_.get_frequent_lag();
+  if (lag <= window) [[likely]]
+    return window;
+  const Duration limit = flows_.has_recent_small_call() ? window + kMaxSmallCallWait : get_max_wait();
+  return std::max(window, std::min(lag, limit));
 }
 
 void LossRecovery::retire_packet(const PacketVerdict& verdict) {

@@ -181,8 +181,13 @@ class LossRecovery {
   void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, Duration hold_duration,
                          TimePoint arrival_time, TimePoint now);
   void apply_sample();
+  /// Handles an ack that a later one has overtaken, or that names packets which arrived after that one's.
+  void handle_late_ack(const AckHeader& ack, TimePoint arrival_time);
+  void record_late_request(std::uint64_t packet_number, TimePoint arrival_time);
   /// A packet has arrived `lag` after a later one. Widens the reordering window to cover that.
   void record_reordering(Duration lag);
+  /// As get_reorder_window, for the packets of transfers.
+  Duration get_bulk_reorder_window() const;
   Duration get_probe_interval() const { return std::min(get_probe_timeout(), get_max_probe_interval()); }
   Duration get_first_probe_interval() const;
   bool has_short_timeout() const;

@@ -32,6 +32,8 @@ Duration compute_commit_duration(const CallHolder* holder, Duration hold_duratio
 void ReplyWriter::begin_reply(ServerConnection& connection) {
   end_reply();
   connection_ = &connection;
+  first_unacked_number_ =
+      connection.channel.received_packets.get_highest() + 1 - connection.unacked_packet_count;
   has_deferral_ = is_ack_delayable_ = has_sent_batch_ = false;
   must_send_ = !connection.side_table.unreported_entries.empty();
   begin_batch();
@@ -75,7 +77,7 @@ void ReplyWriter::send_reply() {
   const TimePoint now = context_.clock->get_time();
   link_load_ = context_.server_link.update_load(now);
   PacketAck ack = make_current_ack();
-  ack.arrival_time = std::exchange(connection_->arrival_time, {});
+  if (!needs_late_ack()) ack.arrival_time = std::exchange(connection_->arrival_time, {});
   AckQueue* const acks = connection_->find_ack_queue();
   if (acks == nullptr) write_ack_header(ack, now);
   if (acks == nullptr || write_queued_acks(*acks, ack, now)) {
@@ -94,6 +96,18 @@ void ReplyWriter::send_reply() {
   }
   connection_->unacked_packet_count = 0;
   connection_ = nullptr;
+}
+
+void ReplyWriter::move_ack_range(std::uint64_t number) {
+  ServerConnection& connection = *connection_;
+  const std::uint64_t highest_number = connection.channel.received_packets.get_highest();
+  const bool is_in_range = connection.unacked_packet_count < AckQueue::kMaxAckedPackets &&
+                           number < first_unacked_number_ && highest_number < number + kAckMaskBits;
+  if (connection.unacked_packet_count > 0 && !is_in_range && !try_append_ack()) {
+    send_reply();
+    begin_reply(connection);
+  }
+  first_unacked_number_ = number;
 }
 
 bool ReplyWriter::try_append_ack() {
@@ -186,11 +200,20 @@ Duration ReplyWriter::get_next_interval(bool is_bulk) const {
 
 PacketAck ReplyWriter::make_current_ack() const {
   const PacketWindow& packets = connection_->channel.received_packets;
-  return {packets.get_highest(),
-          packets.get_recent_mask(),
-          {},
-          TimePoint::max(),
-          connection_->is_highest_packet_bulk};
+  PacketAck ack{.largest_number = packets.get_highest(),
+                .mask = packets.get_recent_mask(),
+                .is_bulk = connection_->is_highest_packet_bulk};
+  if (!needs_late_ack()) [[likely]]
+    return ack;
+  // An earlier packet may only count as received, because it has left the window.
+  ack.largest_number = ack.mask = 0;
+  for (std::uint64_t number = first_unacked_number_; number < first_unacked_number_ + kAckMaskBits;
+       ++number) {
+    if (!packets.is_received(number)) continue;
+    ack.mask = (ack.mask == 0 ? 0 : ack.mask << (number - ack.largest_number)) | 1;
+    ack.largest_number = number;
+  }
+  return ack.mask != 0 ? ack : PacketAck{};
 }
 
 void ReplyWriter::write_intermediate_ack() {

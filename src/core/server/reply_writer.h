@@ -28,9 +28,13 @@ class ReplyWriter {
   void set_ack_delayable(bool is_delayable) { is_ack_delayable_ = is_delayable; }
   /// As end_reply, without the wait. The ack stays behind if it waits for held calls.
   void send_reply();
-  /// If the open reply only acknowledges pushes, completes its datagram and continues it in the same GSO
-  /// batch, which saves both hosts a system call. Otherwise returns false.
-  bool try_append_ack();
+  /// Precedes the frames of packet `number`. If one ack cannot cover that packet together with the others of
+  /// the open reply, theirs leaves first.
+  void prepare_ack(std::uint64_t number) {
+    if (connection_->unacked_packet_count >= AckQueue::kMaxAckedPackets ||
+        number - first_unacked_number_ >= kAckMaskBits) [[unlikely]]
+      move_ack_range(number);
+  }
   /// True if the current datagram of the open reply has more than its ack header.
   bool has_frames() const { return writer_.get_used_bytes() > sizeof(AckHeader); }
   /// True if the open reply has filled a GSO batch, which has left.
@@ -123,6 +127,7 @@ class ReplyWriter {
   };
 
   static constexpr std::uint64_t kNoRun = ~std::uint64_t{0};
+  static constexpr std::uint64_t kAckMaskBits = 64;
 
   static std::uint64_t make_run_key(RunType type, std::uint64_t sequence) {
     return (static_cast<std::uint64_t>(type) << 56) | sequence;
@@ -152,7 +157,16 @@ class ReplyWriter {
   void reserve_bytes(std::size_t byte_count);
   /// Returns the batch delay for the class of the packet that the ack header names.
   Duration get_next_interval(bool is_bulk) const;
-  /// Returns the ack of all received packets, without their delay.
+  void move_ack_range(std::uint64_t number);
+  /// If the open reply only acknowledges pushes, completes its datagram and continues it in the same GSO
+  /// batch, which saves both hosts a system call. Otherwise returns false.
+  bool try_append_ack();
+  /// True if the packets of the open reply arrived too late for the mask below the highest one.
+  bool needs_late_ack() const {
+    return connection_->channel.received_packets.get_highest() >= first_unacked_number_ + kAckMaskBits &&
+           connection_->find_ack_queue() == nullptr;
+  }
+  /// Returns the ack of the open reply's packets, without their delay.
   PacketAck make_current_ack() const;
   /// Ends the reply with those of `acks` that are ready, after it has added `current_ack`. Returns false if
   /// there is nothing to send.
@@ -175,6 +189,8 @@ class ReplyWriter {
   /// Of the whole server, as of the latest reply.
   LinkLoad link_load_{};
   ServerConnection* connection_ = nullptr;
+  /// The lowest of the packets that the open reply must acknowledge.
+  std::uint64_t first_unacked_number_ = 0;
   /// The open run, or null. OutcomesFrame has the same layout.
   AnswersFrame* run_ = nullptr;
   RunType run_type_ = RunType::kNewAnswers;

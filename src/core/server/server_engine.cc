@@ -245,10 +245,7 @@ inline void ServerEngine::prepare_reply(ServerConnection& connection, const Clie
     replies_.begin_reply(connection);
     connections_.record_activity(connection, now);
   }
-  if (connection.unacked_packet_count >= AckQueue::kMaxAckedPackets && !replies_.try_append_ack()) {
-    replies_.send_reply();
-    replies_.begin_reply(connection);
-  }
+  replies_.prepare_ack(packet_number);
   connection.window.apply_demand(header.window_order % ClientHeader::kDelayAckFlag, memory_);
   // The ack of a packet after a loss or reordering leaves at once.
   replies_.set_ack_delayable((header.window_order & ClientHeader::kDelayAckFlag) != 0 &&

@@ -51,18 +51,39 @@ TEST(CallCallbackTest, MovesAndDestroysInlineAndAllocatedCallables) {
 }
 
 TEST(PacketWindowTest, AgreesWithSetOfReceivedPackets) {
-  detail::PacketWindow window;
-  std::set<std::uint64_t> received{0};
-  for (const char step : make_payload(20'000)) {
-    const std::uint64_t highest = *received.rbegin();
-    const std::uint64_t number =
-        step == 0 ? highest + 200
-                  : std::max<std::uint64_t>(highest, 240) - 240 + static_cast<std::uint8_t>(step);
-    ASSERT_EQ(window.is_received(number), received.contains(number) || number + 128 <= highest) << number;
-    if (!window.is_received(number)) window.mark_received(number);
-    received.insert(number);
-    ASSERT_EQ((window.get_recent_mask() >> 63) != 0, received.contains(window.get_highest() - 63));
+  for (const std::uint64_t scale : {1U, 6U}) {
+    detail::PacketWindow window;
+    std::set<std::uint64_t> received{0};
+    bool is_wide = false;
+    // Packets below this have left the window.
+    std::uint64_t first_number = 0;
+    for (const char step : make_payload(20'000)) {
+      const std::uint64_t highest = *received.rbegin();
+      const std::uint64_t window_size = is_wide ? 1024 : 128;
+      first_number = std::max(first_number, std::max(highest + 1, window_size) - window_size);
+      const std::uint64_t offset = scale * static_cast<std::uint8_t>(step) + received.size() % scale;
+      const std::uint64_t number =
+          step == 0 ? highest + 200 * scale : std::max(highest, 240 * scale) - 240 * scale + offset;
+      ASSERT_EQ(window.is_received(number), received.contains(number) || number < first_number) << number;
+      if (window.is_received(number)) continue;
+      window.mark_received(number);
+      received.insert(number);
+      is_wide |= number + 64 <= highest;
+      ASSERT_EQ((window.get_recent_mask() >> 63) != 0, received.contains(window.get_highest() - 63));
+    }
+    EXPECT_TRUE(is_wide);
   }
+}
+
+TEST(PacketWindowTest, WideningAcceptsNoPacketThatHasLeftTheWindow) {
+  detail::PacketWindow window;
+  window.mark_received(500);
+  EXPECT_TRUE(window.is_received(372));
+  window.mark_received(400);
+  window.mark_received(1000);
+  EXPECT_TRUE(window.is_received(372));
+  EXPECT_FALSE(window.is_received(373));
+  EXPECT_TRUE(window.is_received(400));
 }
 
 TEST(RingQueueTest, KeepsOrderWhenGrowingWhileWrapped) {
