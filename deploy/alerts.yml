@@ -51,11 +51,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses over 1% of its calls."
       - alert: CrpcThreadStuck
-        expr: crpc_stuck_threads > 0
+        expr: crpc_stuck_threads > 0 or crpc_replica_is_log_thread_stuck == 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: A handler blocks a thread of {{ $labels.instance }}. Its log names the thread.
+          summary: A handler or an operation blocks a thread of {{ $labels.instance }}. Its log or /healthz names the thread.
       - alert: CrpcThreadSaturated
         expr: rate(crpc_thread_loop_busy_seconds_total[2m]) > 0.95
         for: 10m

@@ -18,14 +18,14 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A default session kept 32 calls in flight to a shard with slow commits](default-session-keeps-32-slots.md)
 - [Jitter between replicas slowed a rebuild](jitter-slows-rebuild.md)
 - [A slow copy never finished with a small `max_log_bytes`](slow-copy-never-finishes.md)
-- [A backup that gets no entries counts as healthy (open)](stuck-backup-counts-as-healthy.md)
+- [A backup that gets no entries counts as healthy](stuck-backup-counts-as-healthy.md)
 - [Lagging backups stopped checkpoints](lag-stops-checkpoints.md)
 - [A replica in a restart loop stopped the others' checkpoints](restart-loop-starves-checkpoints.md)
-- [A backup's unapplied commands prolong a takeover (open)](slow-backups-prolong-takeover.md)
+- [A backup's unapplied commands prolong a takeover](slow-backups-prolong-takeover.md)
 - [A failed `write_snapshot` made the primary refuse calls](failed-snapshot-stops-primary.md)
 - [Cancelling a snapshot blocked the log thread](cancelled-snapshot-blocks-log-thread.md)
-- [A replica whose log thread hangs passes its probes (open)](hung-log-thread-reported-ready.md)
-- [A backup whose disk hangs is ready (open)](hung-disk-counts-as-healthy.md)
+- [A replica whose log thread hangs passes its probes](hung-log-thread-reported-ready.md)
+- [A backup whose disk hangs is ready](hung-disk-counts-as-healthy.md)
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)
 - [A backup behind a slow path stayed behind, and two of them stopped their shard](entries-time-out-on-a-slow-path.md)
 - [The reconnections of a takeover keep slow replicas overloaded](reconnections-collapse-a-shard.md)

@@ -1,4 +1,4 @@
-# A backup's unapplied commands prolong a takeover (open)
+# A backup's unapplied commands prolong a takeover
 
 **Found** by a model tester, with the scripts `slow-backups-prolong-takeover` and `rolling-restart-at-high-load-fails-calls`.
 
@@ -7,9 +7,27 @@
 - The backups need 1.5 times as long per command as the primary. When it was killed after 30 s, no call succeeded for 8 to 10 s.
 - Three equal replicas with 1 GiB of state get a rolling restart. The handover stopped the shard for about 2 s, and thousands of calls failed. None failed at 30% load.
 
-**Cause.** A backup acknowledges an entry before it applies it, and a new primary serves only after it has applied its whole log. Neither `Primary::can_append` nor `PeerReplicator::is_current` considers the time that a backup needs for that.
-A handover does wait for it, but `PeerReplicator::measure_backlog` stops waiting once a round takes over 3/4 of the previous one. That ratio is the load, so above 75% the backlog that a copy leaves on its source and its recipient counts as applied.
+**Cause.** A backup acknowledges an entry before it applies it, and a new primary serves only after it has applied its whole log. Admission, health and the pre-vote knew only bytes: 4 MiB were 40 s of these commands.
+A handover did wait, but stopped once a round of catching up took over 3/4 of the previous one. That ratio is the load, so above 75% the backlog that a copy leaves on its source and its recipient counted as applied.
 
-**No fix was tried yet.** Admission, health and the choice of a successor could use the age of a backup's oldest unapplied entry. Rejecting slow successors without throttling appends could block a drain for ever.
+**Fix.** `LagMonitor` measures the age of the oldest committed entry that a process has not received, synced or applied. Each process has one for itself, and the primary one for each peer. No message changed.
+[The rules](../../docs/agreement.md#lag-and-health) for readiness, health, handovers, stops and the pre-vote all use it. `AppendThrottle` makes every wait end, by limiting the calls that the faster backup has not applied.
 
-**Tests.** `TakeoverByASlowerBackupIsShort` and `HandoverAfterARebuildAtHighLoadIsShort`, expected failures.
+| Option for the throttle | Verdict |
+|---|---|
+| Refuse calls whose timeout is short beside the lag | Not built. A client with a timeout of a minute could still cause a backlog of many seconds. |
+| Append nothing while the lag is too long | Not built. After a copy both backups lag by its duration, so the shard would stop for seconds. |
+| A window of bytes | Failed in `crpc-simulate --limits`. With a tenth of the commands large, one of them paid for dozens of small ones. The offsets of compacted entries were also inexact, and the window grew from 12 to 290 KB in 2 s. |
+| A window of entries | Not built. Entries fill up as soon as calls wait, which would multiply the backlog. |
+| **A window of calls, which shrinks by 1/8 of those applied** | Chosen. A load below 7/8 of the backup's capacity does not notice it, so a rolling restart at 80% refuses nothing. |
+
+**Wrong guesses.**
+
+- The primary subtracts the round trip from a peer's lag. It first took the median, which follows a change over a hundred samples: with a round trip that had risen to 56 ms, it throttled a shard without any backlog. It now takes the latest sample.
+- One limit of 1 s served both readiness and health. A backup behind a slow link that lacked under half a second of entries then prolonged a takeover to 1.2 s. Health now has a limit of 200 ms for receiving, and for the faster backup's applying.
+- A member that had just been allowed to stop counted as healthy until it was silent. A simulated operator then killed a second replica, and lost a shard in memory. A request to stop now ends `is_healthy`.
+
+**Cost.** While both backups are slower than the load, calls are refused that the primary alone could have served. A backlog of 1 s under a full load costs an eighth of the goodput for 8 s. A rebuilt replica is ready later: at a load of 80%, after five times the duration of its copy.
+A drain can last that long too.
+
+**Tests.** `ReplicaLagTest` and `SlowBackupTest`.

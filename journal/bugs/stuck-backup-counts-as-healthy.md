@@ -1,10 +1,9 @@
-# A backup that gets no entries counts as healthy (open)
+# A backup that gets no entries counts as healthy
 
 **Found** while tracing [backups behind a slow path](entries-time-out-on-a-slow-path.md).
 
-**Cause.** The primary takes a backup that answers heartbeats as current until it lacks 4 MiB of committed entries, however long it has lacked them. So the metric `is_healthy` stays 1 under a light load.
-The backup itself reports that it is not ready, and `crpc cluster status`, which asks all three, reports `degraded`.
+**Cause.** The primary took a backup that answered heartbeats as current until it lacked 4 MiB of committed entries, however long it had lacked them. So the metric `is_healthy` stayed 1 under a light load.
 
-**Not tried.** A limit on the age of the oldest missing entry. The same test decides on handovers and changes of members, so the metric needs its own.
+**Fix.** `is_healthy` also limits [the age of the oldest missing entry](slow-backups-prolong-takeover.md). The limit in bytes still decides on joins and on the sources of snapshots, which must not wait for a slow peer.
 
-**Test.** `ShardWhoseBackupGetsNoEntriesIsNotHealthy`, an expected failure.
+**Test.** `MemberLagTest.ShardWhoseBackupGetsNoEntriesIsNotHealthy`.

@@ -53,16 +53,5 @@ TEST_F(KnownIssueShardRecoveryTest, RolledBackStoreAllowsNoRebuildByADeposedPrim
   EXPECT_NONFATAL_FAILURE(expect_no_violation(), "changed-entry");
 }
 
-class KnownIssueShardStatusTest : public ShardFixture {};
-
-/// See journal/bugs/stuck-backup-counts-as-healthy.md.
-TEST_F(KnownIssueShardStatusTest, ShardWhoseBackupGetsNoEntriesIsNotHealthy) {
-  start_shard();
-  shard->block_link(kA, kC, kEntryLane, 1);
-  run_load(seconds(5), milliseconds(1));
-  ASSERT_FALSE(get_status(kC).is_ready);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_status(kA).is_healthy), "is_healthy");
-}
-
 }  // namespace
 }  // namespace crpc::replication::detail::simulation

@@ -41,13 +41,13 @@ struct ReplicaStatus {
   Epoch epoch = 0;
   /// The primary of `epoch`, if this replica has heard from it.
   std::optional<Address> primary;
-  /// It is a current member, so it counts towards the shard's majority.
+  /// It is a current member, which stores and applies the entries soon after their commit.
   bool is_ready = false;
   /// It is the primary, and accepts calls.
   bool is_serving = false;
-  /// It is serving, all three replicas are current members, and the backups reach each other.
+  /// It is serving, all three replicas are ready, and a backup could take over promptly.
   bool is_healthy = false;
-  /// Why the shard refuses calls, or why this replica has failed. Otherwise empty.
+  /// Why the shard refuses calls, or why this replica has failed, lags or is stuck. Otherwise empty.
   std::string reason;
   /// Why takeovers and changes of members are impossible. Otherwise empty.
   std::string store_error;
@@ -89,6 +89,7 @@ struct ReplicaStatus {
   X(is_primary, gauge, "1 while the replica is the primary and accepts calls")                     \
   X(is_ready, gauge, "1 while the replica is a current member")                                    \
   X(is_healthy, gauge, "1 while the replica is a primary with two current backups")                \
+  X(is_log_thread_stuck, gauge, "1 if the log thread has not polled for 100 election timeouts")    \
   X(has_store_error, gauge, "1 while the store is unreachable or outdated, so no takeover works")  \
   X(has_reported_loss, gauge, "1 from a client's report of a rollback until a recovery")           \
   X(member_changes, counter, "Changes of members that the replica has made")                       \

@@ -113,6 +113,7 @@ class Consensus::Implementation {
     if (is_tick) next_tick_time_ = process_.now + tick_interval;
     if (failure_.empty()) poll_storage();
     if (failure_.empty()) {
+      measure_lag();
       if (is_tick) run_tick();
       poll_parts();
     }
@@ -145,12 +146,13 @@ class Consensus::Implementation {
     return get_role() == ConsensusRole::kBackup && process_.primary_address && process_.hears_primary();
   }
   /// The first heartbeats of a restarted process can be old ones. A recovery may have shortened the log.
-  bool has_log_of_join() const {
-    return log_receiver_.has_received(std::min(join_index_.value_or(0), records_.get_record()->commit_index));
+  LogIndex get_join_index() const {
+    return std::min(join_index_.value_or(0), records_.get_record()->commit_index);
   }
   bool is_ready() const {
     return is_member() && (is_serving() || (hears_serving_primary() && log_receiver_.is_current() &&
-                                            has_log_of_join() && process_.state == StateCondition::kPresent));
+                                            log_receiver_.has_received(get_join_index()) &&
+                                            process_.state == StateCondition::kPresent));
   }
 
   std::vector<Address> list_silent_peers() const {
@@ -209,7 +211,11 @@ class Consensus::Implementation {
     status.recent_peers = recent_peers_.list_addresses();
     status.primary = process_.primary_address;
     status.is_member = is_member();
-    status.is_ready = is_ready();
+    const bool is_following = is_member() && hears_serving_primary() && log_receiver_.is_matched() &&
+                              process_.state == StateCondition::kPresent;
+    if (is_following)
+      status.lag_reason = explain_lag(process_, log_receiver_.get_primary_commit_index(), get_join_index());
+    status.is_ready = is_following ? status.lag_reason.empty() : is_member() && is_serving();
     status.store_error = records_.describe_problem();
     status.last_position = process_.log.get_last_position();
     status.commit_index = process_.log.get_commit_index();
@@ -421,6 +427,18 @@ class Consensus::Implementation {
       send_held_response(held_responses_.front());
   }
 
+  void measure_lag() {
+    if (!process_.primary_address && !process_.lag.has_progress()) return;
+    const ReplicatedLog& log = process_.log;
+    process_.lag.update(
+        {.commit_index = std::max(log.get_commit_index(), log_receiver_.get_primary_commit_index()),
+         .received_index = log.get_last_index(),
+         .durable_index = log.get_durable_index(),
+         .applied_index = log.get_applied_index(),
+         .is_snapshot_source = process_.copy_order.source_id == process_.self.id},
+        process_.now);
+  }
+
   void fail_process(std::string reason) {
     failure_ = std::move(reason);
     leave_epoch();
@@ -583,10 +601,10 @@ bool Consensus::can_append() const {
   return implementation_->primary_ && implementation_->primary_->can_append();
 }
 
-LogIndex Consensus::append_entry(Buffer buffer) {
+LogIndex Consensus::append_entry(Buffer buffer, std::size_t call_count) {
   CRPC_ASSERT(implementation_->primary_);
   CRPC_ASSERT(buffer.size() > kEntryHeaderBytes && buffer.size() <= kEntryHeaderBytes + kMaxEntryBytes);
-  return implementation_->primary_->append_entry(std::move(buffer));
+  return implementation_->primary_->append_entry(std::move(buffer), call_count);
 }
 
 std::optional<CommittedEntry> Consensus::take_committed_entry() {

@@ -105,11 +105,13 @@ class Consensus {
   /// As is_serving, but also during a short lapse of the majority, while the store confirms the epoch. Calls
   /// should then wait. Commits and barriers keep their answers correct.
   bool can_hold_calls() const;
-  /// False on other roles than kPrimary, and while the log is at a limit of ConsensusOptions.
+  /// False on other roles than kPrimary, while the log is at a limit of ConsensusOptions, and while both
+  /// backups apply more slowly than the entries arrive.
   bool can_append() const;
   /// Appends and sends the bytes after the first kEntryHeaderBytes of `buffer`, 1 to kMaxEntryBytes of them,
-  /// as an entry of get_epoch(). Requires the role kPrimary; can_append is only advice.
-  LogIndex append_entry(Buffer buffer);
+  /// as an entry of get_epoch(). Requires the role kPrimary; can_append is only advice. `call_count`
+  /// stands for the time that a backup needs to apply it.
+  LogIndex append_entry(Buffer buffer, std::size_t call_count = 1);
   /// Returns the next entry to apply, on every role. An index is skipped only by reading a snapshot.
   std::optional<CommittedEntry> take_committed_entry();
 
@@ -142,7 +144,8 @@ class Consensus {
   /// why that is impossible, or an empty string. The shard serves once a second process has joined.
   std::string request_recovery(const RecoveryRequest& request = {});
 
-  /// True for a serving primary, and for a member that hears its primary and is current.
+  /// True for a serving primary, and for a member that hears its primary and has received its entries. Unlike
+  /// ConsensusStatus::is_ready, it ignores whether they are synced and applied.
   bool is_ready() const;
   /// Allocates; not for each call.
   ConsensusStatus get_status() const;

@@ -61,8 +61,12 @@ struct ConsensusStatus {
   std::optional<ShardRecord> record;
   std::vector<Address> recent_peers;
   bool is_member = false;
+  /// It serves, or is a member that follows a serving primary and has no `lag_reason`.
   bool is_ready = false;
-  /// Only on the primary: it serves, and all three addresses have current members.
+  /// How far a backup that hears its primary is behind, if that makes it unready. Otherwise empty.
+  std::string lag_reason;
+  /// Only on the primary: it serves, all three addresses have current members, none of them lags or stops,
+  /// and one backup could take over without a long backlog.
   bool is_healthy = false;
   /// Why the shard refuses calls, as far as this process knows. Empty if it serves, or hears a primary that
   /// does.

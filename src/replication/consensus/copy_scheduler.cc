@@ -292,8 +292,9 @@ void CopyScheduler::start_checkpoint(Task& task) {
   const std::uint64_t quarter_bytes = process_.options.max_log_bytes / 4;
   // If the last source applies its backlog first, one backup is always ready to take over.
   const PeerReplicator* last_source = peers_.find_by_id(last_source_id_);
-  if (last_source != nullptr && last_source->is_responding() && !last_source->has_applied_backlog() &&
-      process_.now < backlog_deadline_ && wait_bytes < quarter_bytes)
+  if (last_source != nullptr && last_source->is_responding() &&
+      !last_source->get_lag().has_applied_backlog() && process_.now < backlog_deadline_ &&
+      wait_bytes < quarter_bytes)
     return;
   const PeerReplicator* recipient = peers_.find_by_id(task.recipient.id);
   const PeerReplicator& source =

@@ -76,8 +76,7 @@ const char* Departures::find_handover_obstacle(const PeerReplicator& peer) const
   if (report.leave_state > max_state) return "is stopping";
   if (std::ranges::count(membership_.get_record().addresses, peer.get_process().address) == 0)
     return "is being replaced";
-  if (!peer.is_current() || !peer.has_applied_backlog() ||
-      report.unapplied_bytes > process_.get_max_lag_bytes())
+  if (!peer.is_current() || peer.get_lag().is_storage_lagging() || !peer.get_lag().has_applied_backlog())
     return "has not caught up";
   return nullptr;
 }
@@ -133,7 +132,8 @@ void Departures::choose_leaver() {
       if (other_peer == nullptr) return process_.log.get_durable_index() >= confirmation_index_;
       const BackupReport& report = other_peer->get_report();
       // A member acknowledges nothing during a long command. The source of a snapshot runs none.
-      const bool is_prompt = other_peer->has_applied_backlog() || other.id == process_.copy_order.source_id;
+      const bool is_prompt =
+          other_peer->get_lag().has_applied_backlog() || other.id == process_.copy_order.source_id;
       return other_peer == peer ||
              (is_prompt && report.round >= confirmation_round_ && report.match_index >= confirmation_index_);
     });

@@ -97,7 +97,7 @@ void Election::handle_handover() {
 
 bool Election::is_standby(bool is_applying) const {
   return is_applying && find_eligible_record() != nullptr &&
-         process_.count_unapplied_bytes() <= process_.get_max_lag_bytes();
+         (process_.count_unapplied_bytes() == 0 || process_.lag.has_applied_backlog());
 }
 
 bool Election::is_recent(const Vote& vote) const {
@@ -144,6 +144,8 @@ void Election::try_takeover(const ShardRecord& record, bool is_applying) {
     const bool is_ahead = last > own_last && (last.index > own_last.index + kMaxPreferredFetchCount ||
                                               process_.failed_fetch_epoch == process_.get_epoch());
     if (may_defer && response.is_standby && (is_ahead || !is_standby(is_applying))) return;
+    // The other may be no standby only for a short backlog, or for a snapshot that it can cancel.
+    if (may_defer && voter.id != process_.self.id && process_.lag.has_long_backlog()) return;
     supporters.push_back(voter);
   }
   if (is_takeover_quorum(record, supporters, list_short_logs(record)) &&

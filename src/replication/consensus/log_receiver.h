@@ -20,6 +20,8 @@ class LogReceiver {
   bool was_ever_matched() const { return was_ever_matched_; }
   /// Whether it has every entry that the primary had committed at its last but one heartbeat.
   bool is_current() const { return received_index_ && *received_index_ >= lag_threshold_index_; }
+  /// Zero until this epoch's primary has stated one.
+  LogIndex get_primary_commit_index() const { return primary_commit_index_; }
   /// The entries after this one must stay in memory.
   LogIndex get_retention_index() const { return primary_base_index_; }
   /// Fills the fields about the log.

@@ -52,18 +52,17 @@ bool PeerReplicator::handle_report(const Member& sender, BackupReport report) {
     if (peer_.id != 0 && report.round <= report_.round) return false;
     *this = PeerReplicator(*process_, peer_.address);
     peer_ = sender;
-    // A report can precede the application of the latest commit, and an idle peer's next one is a tick later.
-    backlog_index_ = std::max<LogIndex>(log.get_commit_index(), 1) - 1;
-    backlog_time_ = process_->now;
   } else if (report.sequence <= report_.sequence) {
     return false;
   }
   if (report.received_index > report_.received_index || report.is_matched != report_.is_matched)
     progress_time_ = process_->now;
+  if (report.applied_index != report_.applied_index || report.applied_index == report.commit_index)
+    apply_time_ = process_->now;
   report_ = std::move(report);
   response_time_ = process_->now;
   unanswered_heartbeat_count_ = 0;
-  measure_backlog();
+  measure_lag();
   if (report_.is_matched) {
     common_index_ = report_.received_index;
   } else {
@@ -120,6 +119,7 @@ bool PeerReplicator::needs_heartbeat(std::uint64_t round) const {
 }
 
 void PeerReplicator::handle_tick() {
+  if (peer_.id != 0) measure_lag();
   const bool is_waiting = sent_index_ && (!report_.is_matched || report_.received_index < *sent_index_);
   if (!is_waiting) progress_time_ = process_->now;
   // On a slow path, a repetition would only queue behind the entries that it repeats.
@@ -141,19 +141,14 @@ void PeerReplicator::handle_tick() {
   rewind_pipeline();
 }
 
-void PeerReplicator::measure_backlog() {
-  const Duration timeout = process_->options.election_timeout;
-  const Duration duration = process_->now - backlog_time_;
-  if (report_.applied_index < backlog_index_) {
-    if (duration > timeout + 2 * backlog_duration_.value_or(Duration(0))) has_applied_backlog_ = false;
-    return;
-  }
-  // Under an overload the backlog stops shrinking, and waiting gains nothing.
-  const bool is_steady = backlog_duration_ > timeout && duration > *backlog_duration_ * 3 / 4;
-  has_applied_backlog_ = duration <= timeout || is_steady || report_.applied_index >= report_.commit_index;
-  backlog_index_ = report_.commit_index;
-  backlog_time_ = process_->now;
-  backlog_duration_ = duration;
+void PeerReplicator::measure_lag() {
+  lag_.update({.commit_index = process_->log.get_commit_index(),
+               .received_index = report_.received_index,
+               .durable_index = report_.match_index,
+               .applied_index = report_.applied_index,
+               .is_snapshot_source = process_->copy_order.source_id == peer_.id,
+               .latency = timer_.get_latest_sample()},
+              process_->now);
 }
 
 bool PeerReplicator::has_window() const {

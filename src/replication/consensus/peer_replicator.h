@@ -12,7 +12,8 @@ namespace crpc::replication::detail::agreement {
 /// The primary's view of the process at one address, and the pipeline of entries to it.
 class PeerReplicator {
  public:
-  PeerReplicator(ProcessState& process, const Address& address) : process_(&process), peer_{address, 0, 0} {}
+  PeerReplicator(ProcessState& process, const Address& address)
+      : process_(&process), peer_{address, 0, 0}, lag_(process.options.election_timeout) {}
 
   /// Its id is zero until the first report.
   const Member& get_process() const { return peer_; }
@@ -30,9 +31,11 @@ class PeerReplicator {
   bool needs_snapshot() const;
   /// Whether it responds, has its state, and lacks few committed entries.
   bool is_current() const;
-  /// False while it works off a backlog of committed entries, as after a restart. Their bytes do not tell how
-  /// long that takes.
-  bool has_applied_backlog() const { return has_applied_backlog_; }
+  const LagMonitor& get_lag() const { return lag_; }
+  /// Whether it reports committed entries, but applies none, as while it writes a snapshot.
+  bool has_paused_applying() const {
+    return response_time_ - apply_time_ >= process_->options.election_timeout;
+  }
   /// The entries after the result should be retained for it.
   LogIndex get_retention_index() const;
   /// Returns about the size on the wire of the entries that it was not sent.
@@ -63,7 +66,7 @@ class PeerReplicator {
     std::uint64_t bytes = 0;
   };
 
-  void measure_backlog();
+  void measure_lag();
   bool has_window() const;
   void record_sent_message(LogIndex last_index);
   void record_send_time();
@@ -89,11 +92,9 @@ class PeerReplicator {
   std::uint64_t postponed_round_ = 0;
   ResponseTimer timer_;
   int unanswered_heartbeat_count_ = 0;
-  /// What was committed at `backlog_time_`, and how long the peer took to apply the previous such index.
-  LogIndex backlog_index_ = 0;
-  RunTime backlog_time_{};
-  std::optional<Duration> backlog_duration_;
-  bool has_applied_backlog_ = false;
+  LagMonitor lag_;
+  /// Of the last report that showed further applied entries, or no unapplied one.
+  RunTime apply_time_{};
 };
 
 }  // namespace crpc::replication::detail::agreement

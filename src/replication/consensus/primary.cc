@@ -16,7 +16,7 @@ Primary::Primary(ProcessState& process, RecordClient& records, const ShardRecord
   ++process_.round;
   process_.primary_address = process_.self.address;
   peers_.set_addresses(process_, list_addresses(record));
-  append_entry(Buffer(kEntryHeaderBytes));
+  append_entry(Buffer(kEntryHeaderBytes), 0);
 }
 
 bool Primary::can_append() const {
@@ -24,15 +24,16 @@ bool Primary::can_append() const {
   const LogIndex settled_index = std::min(log.get_durable_index(), log.get_applied_index());
   return log.count_bytes_after(log.get_commit_index()) < process_.options.max_uncommitted_bytes &&
          log.count_bytes_after(settled_index) < process_.options.max_log_bytes && !is_snapshot_source() &&
-         copies_.can_append();
+         copies_.can_append() && throttle_.can_append();
 }
 
-LogIndex Primary::append_entry(Buffer buffer) {
+LogIndex Primary::append_entry(Buffer buffer, std::size_t call_count) {
   ReplicatedLog& log = process_.log;
   LogEntry entry{process_.get_epoch(), {buffer, buffer.get_view().subspan(kEntryHeaderBytes)}};
   encode_in_place(process_.create_message(AppendRequest{get_progress(), {log.get_last_position(), {entry}}}),
                   buffer);
   log.append_entry(std::move(entry));
+  throttle_.record_entry(call_count);
   select_backups();
   for (PeerReplicator& peer : peers_)
     if (!selector_.is_deferred(peer)) peer.offer_last_entry(buffer);
@@ -57,6 +58,7 @@ void Primary::handle_report(const Member& sender, BackupReport report) {
     return;
   // A backup may have learned of commits from an earlier primary.
   if (peer->get_report().is_matched) process_.log.raise_commit_index(peer->get_report().commit_index);
+  throttle_.update_window();
 }
 
 void Primary::handle_tick(const BackupReport& own_report) {
@@ -73,6 +75,7 @@ void Primary::handle_tick(const BackupReport& own_report) {
     if (selector_.is_deferred(peer)) selector_.end_deferral();
     send_heartbeat(peer);
   }
+  throttle_.update_window();
 }
 
 void Primary::announce_primary(const Address& address) {

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "replication/consensus/append_throttle.h"
 #include "replication/consensus/backup_selector.h"
 #include "replication/consensus/copy_scheduler.h"
 #include "replication/consensus/departures.h"
@@ -37,7 +38,7 @@ class Primary {
   /// Returns when poll has work before the next tick, or RunTime::max().
   RunTime get_poll_time() const { return selector_.get_hedge_time(); }
 
-  LogIndex append_entry(Buffer buffer);
+  LogIndex append_entry(Buffer buffer, std::size_t call_count);
   BarrierId start_barrier();
   /// For a newer record of the same epoch.
   void update_record(const ShardRecord& record);
@@ -68,6 +69,7 @@ class Primary {
   CopyScheduler copies_;
   Departures departures_;
   BackupSelector selector_{process_, peers_};
+  AppendThrottle throttle_{process_, peers_, membership_};
   /// When a majority had last responded.
   RunTime quorum_time_;
   std::uint64_t barrier_round_ = 0;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "replication/consensus/consensus.h"
+#include "replication/consensus/lag_monitor.h"
 #include "replication/consensus/messages.h"
 #include "replication/consensus/replicated_log.h"
 #include "replication/consensus/stall_monitor.h"
@@ -75,6 +76,8 @@ struct ProcessState {
   const Member self;
   RunTime now{};
   StallMonitor stalls{options.election_timeout};
+  /// Of this process, in every role.
+  LagMonitor lag{options.election_timeout};
   /// See Consensus::set_peer_election_timeout.
   Duration peer_election_timeout{};
 

@@ -11,6 +11,7 @@ namespace crpc::replication::detail::agreement {
 class ResponseTimer {
  public:
   Duration get_median() const { return median_; }
+  Duration get_latest_sample() const { return latest_sample_; }
   /// Returns the median response time, or the age of the timed message if that is longer.
   Duration estimate_latency(RunTime now) const {
     return message_ ? std::max(median_, now - message_->send_time) : median_;
@@ -25,6 +26,7 @@ class ResponseTimer {
     if (!message_ || report.received_index < message_->index || report.round < message_->round) return;
     const Duration sample = now - message_->send_time;
     message_.reset();
+    latest_sample_ = sample;
     // With a bounded step, a loss or a stall moves the estimate no further than any other sample.
     const Duration step = median_ / kStepDivisor + Duration(1);
     median_ = median_ == Duration::zero() ? sample : std::clamp(sample, median_ - step, median_ + step);
@@ -40,8 +42,9 @@ class ResponseTimer {
   static constexpr int kStepDivisor = 16;
 
   std::optional<TimedMessage> message_;
-  /// Zero until the first sample.
+  /// Both are zero until the first sample.
   Duration median_{};
+  Duration latest_sample_{};
 };
 
 }  // namespace crpc::replication::detail::agreement

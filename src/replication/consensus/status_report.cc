@@ -69,6 +69,24 @@ std::string explain_missing_creation(const ProcessState& process, const ShardRec
                                       : "the shard is being created";
 }
 
+/// A commit needs the logs of any two members, and a takeover the state of one backup.
+bool could_survive_failure(const ProcessState& process, const Primary& primary) {
+  // Stalls raise the election timeout, and delay the entries too.
+  constexpr int kMaxLagTimeouts = 4;
+  const Duration max_lag =
+      std::max(kMaxLagTimeouts * process.options.election_timeout, process.get_election_timeout());
+  bool has_standby = false;
+  for (const PeerReplicator& peer : primary.get_peers()) {
+    if (!primary.get_membership().is_member(peer.get_process().id)) continue;
+    const LagMonitor& lag = peer.get_lag();
+    if (lag.is_lagging() || lag.get_receive_lag() > max_lag ||
+        peer.get_report().leave_state != LeaveState::kStaying)
+      return false;
+    has_standby |= lag.get_apply_lag() <= max_lag;
+  }
+  return has_standby && !process.lag.is_storage_lagging() && process.leave_state == LeaveState::kStaying;
+}
+
 }  // namespace
 
 void describe_primary(const ProcessState& process, const Primary& primary, ConsensusStatus& status) {
@@ -83,7 +101,8 @@ void describe_primary(const ProcessState& process, const Primary& primary, Conse
     if (peer.is_responding()) responders.push_back(peer.get_process());
   }
   status.copy = primary.get_copy_scheduler().get_status();
-  status.is_healthy = primary.is_serving() && std::ranges::all_of(record.members, [&](const Member& member) {
+  status.is_healthy = primary.is_serving() && could_survive_failure(process, primary) &&
+                      std::ranges::all_of(record.members, [&](const Member& member) {
                         return membership.is_member_current(member) &&
                                std::ranges::count(record.addresses, member.address) > 0;
                       });
@@ -103,6 +122,20 @@ void describe_primary(const ProcessState& process, const Primary& primary, Conse
     status.refusal_reason +=
         ". A replica moves only with that majority, so if they cannot return, run 'crpc shard recover'";
   }
+}
+
+std::string explain_lag(const ProcessState& process, LogIndex primary_commit_index, LogIndex join_index) {
+  const ReplicatedLog& log = process.log;
+  const LogIndex commit_index = std::max({primary_commit_index, log.get_commit_index(), join_index});
+  if (process.lag.is_storage_lagging()) {
+    const bool is_disk_slow = log.get_durable_index() < std::min(log.get_last_index(), commit_index);
+    return fmt::format("{} the log only up to entry {}, but entry {} is committed",
+                       is_disk_slow ? "its disk has synced" : "it has received", log.get_durable_index(),
+                       commit_index);
+  }
+  if (!process.lag.is_apply_lagging() && log.get_applied_index() >= join_index) return {};
+  return fmt::format("it has applied the log only up to entry {}, but entry {} is committed",
+                     log.get_applied_index(), commit_index);
 }
 
 std::string explain_refusal(const ProcessState& process, const Candidacy& candidacy) {

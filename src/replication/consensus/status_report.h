@@ -11,6 +11,9 @@ namespace crpc::replication::detail::agreement {
 /// Fills what only a primary knows.
 void describe_primary(const ProcessState& process, const Primary& primary, ConsensusStatus& status);
 
+/// Returns ConsensusStatus::lag_reason. The process must also have applied `join_index`.
+std::string explain_lag(const ProcessState& process, LogIndex primary_commit_index, LogIndex join_index);
+
 /// These return the ConsensusStatus::refusal_reason of a candidate and of a backup. `foreign_address` is that
 /// of a process of another cluster that has recently answered.
 std::string explain_refusal(const ProcessState& process, const Candidacy& candidacy);

@@ -14,8 +14,9 @@ HttpEndpointOptions make_http_options(std::string listen, Replica& replica) {
           .check_liveness =
               [server, &replica] {
                 const ReplicaStatus status = replica.get_status();
-                return status.role == ReplicaRole::kFailed ? "the replica has failed: " + status.reason
-                                                           : server.check_liveness();
+                if (status.role == ReplicaRole::kFailed) return "the replica has failed: " + status.reason;
+                return replica.get_statistics().is_log_thread_stuck != 0 ? "the log thread is stuck"
+                                                                         : server.check_liveness();
               },
           .check_readiness =
               [&replica] {

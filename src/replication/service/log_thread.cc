@@ -103,7 +103,8 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
              return true;
            }},
           assignment.records, assignment.record, assignment.address),
-      publisher_(assignment.address, shard_index_, *consensus_, monitor_, serving_, statistics_) {
+      publisher_(assignment.address, shard_index_, *consensus_, monitor_, serving_, statistics_,
+                 options.election_timeout, [&host] { return host.get_time(); }) {
   if (const SenderThread* sender = host.find_sender_thread()) {
     sender_peers_.emplace(sender->endpoint, shard_service_name_, host.draw_integer(),
                           make_warning_callback());

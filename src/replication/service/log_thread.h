@@ -47,6 +47,7 @@ class LogThread final : private ConsensusHost {
   crpc::detail::AnswerSignal& get_gather_signal() { return gather_signal_; }
   ReplicaStatistics& get_statistics() { return statistics_; }
   ReplicaStatus get_status() const { return publisher_.get_status(); }
+  const StatusPublisher& get_publisher() const { return publisher_; }
   const LogPort& get_log_port() const { return log_port_; }
   bool can_be_spared() const { return can_be_spared_; }
 

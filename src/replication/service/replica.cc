@@ -332,6 +332,8 @@ void Replica::set_credentials(const Credentials& credentials) {
 
 ReplicaStatus Replica::get_status() const { return state_->log_thread->get_status(); }
 
-ReplicaStatistics Replica::get_statistics() const { return state_->log_thread->get_statistics(); }
+ReplicaStatistics Replica::get_statistics() const {
+  return state_->log_thread->get_publisher().copy_statistics();
+}
 
 }  // namespace crpc::replication

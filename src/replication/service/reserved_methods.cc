@@ -119,7 +119,7 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
     ServingState& serving = log_thread_.get_serving_state();
     const bool is_primary = serving.get_period() != kNotServing;
     const bool has_expected_role =
-        call.request().empty() ? is_primary : !is_primary && log_thread_.get_statistics().is_ready != 0;
+        call.request().empty() ? is_primary : !is_primary && log_thread_.get_publisher().is_current_member();
     const bool is_busy =
         has_expected_role && serving.check_busy(endpoint.get_time(), options_.election_timeout);
     call.respond(as_bytes(is_busy ? "1" : ""));
@@ -131,7 +131,7 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
   register_operator_method(endpoint, kGetStatus, "replication.GetStatus",
                            [this](EmptyMessage, auto& call) { call.respond(log_thread_.refresh_status()); });
   crpc::detail::EventLoop::get_loop(endpoint).set_extra_metrics(
-      [this] { return format_prometheus(log_thread_.get_statistics()); });
+      [this] { return format_prometheus(log_thread_.get_publisher().copy_statistics()); });
   register_operator_method(
       endpoint, kTransferPrimary, "replication.TransferPrimary",
       [this](const TransferRequest& request, auto& call) {

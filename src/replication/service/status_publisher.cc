@@ -48,8 +48,14 @@ std::string describe_refusal(const ReplicaStatus& status) {
 
 StatusPublisher::StatusPublisher(const Address& address, std::uint32_t shard_index,
                                  const Consensus& consensus, const PeerMonitor& monitor,
-                                 ServingState& serving, ReplicaStatistics& statistics)
-    : consensus_(consensus), monitor_(monitor), serving_(serving), statistics_(statistics) {
+                                 ServingState& serving, ReplicaStatistics& statistics,
+                                 Duration election_timeout, std::function<TimePoint()> get_time)
+    : consensus_(consensus),
+      monitor_(monitor),
+      serving_(serving),
+      statistics_(statistics),
+      max_status_age_(WorkMonitor::kMaxBusyTimeouts * election_timeout),
+      get_time_(std::move(get_time)) {
   status_.address = address;
   status_.shard_index = shard_index;
   status_.reason = serving.get_refusal_reason();
@@ -92,6 +98,9 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
   if (get_recovery_generation(reported_loss_.epoch) >= get_recovery_generation(source.epoch))
     status.reported_loss = reported_loss_.description;
   serving_.set_reasons(status.reason, describe_refusal(status));
+  // Clients are not told of the lag, because it does not affect their calls.
+  if (status.reason.empty()) status.reason = source.lag_reason;
+  is_current_member_.store(!has_failed && consensus_.is_ready(), std::memory_order_relaxed);
   publish_gauges(status, source);
   if (state != nullptr) {
     statistics_.connections.set_value(state->count_connections());
@@ -103,7 +112,32 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
   const bool has_changed = get_essentials(status) != get_essentials(status_);
   const std::scoped_lock lock(mutex_);
   status_ = std::move(status);
+  expiry_time_.store(has_failed ? TimePoint::max() : get_time_() + max_status_age_,
+                     std::memory_order_relaxed);
   return has_changed;
+}
+
+ReplicaStatus StatusPublisher::get_status() const {
+  const std::scoped_lock lock(mutex_);
+  ReplicaStatus status = status_;
+  if (!is_log_thread_stuck()) return status;
+  status.is_ready = status.is_serving = status.is_healthy = false;
+  status.primary.reset();
+  status.backups.clear();
+  status.reason = fmt::format(
+      "its log thread is stuck: a command, query, task or callback has not returned for over {} ms",
+      max_status_age_ / std::chrono::milliseconds(1));
+  return status;
+}
+
+ReplicaStatistics StatusPublisher::copy_statistics() const {
+  ReplicaStatistics statistics = statistics_;
+  if (!is_log_thread_stuck()) return statistics;
+  for (Counter* gauge :
+       {&statistics.is_primary, &statistics.is_ready, &statistics.is_healthy, &statistics.lag_entries})
+    gauge->set_value(0);
+  statistics.is_log_thread_stuck.set_value(1);
+  return statistics;
 }
 
 void StatusPublisher::publish_gauges(const ReplicaStatus& status, const ConsensusStatus& source) {

@@ -13,7 +13,7 @@ class ReplicaLagFixture : public ShardFixture {
         if (as_text(command.get_input()).starts_with("store")) return false;
         for (std::size_t index = 0; index < kReplicaCount; ++index) {
           if (get_machine(index).find_replica() == &application.replica)
-            get_node(index).consume_cpu_time(index == 0 ? primary_apply_time : backup_apply_time, 1);
+            get_node(index).consume_cpu_time(apply_times.at(index), 1);
         }
         return true;
       };
@@ -24,12 +24,17 @@ class ReplicaLagFixture : public ShardFixture {
   void run_load(Duration duration, Duration interval, std::size_t input_bytes = 8) {
     const std::string input(input_bytes, 'x');
     for (Duration time{}; time < duration; time += interval) {
-      session.call(kAppendMethod, as_bytes(input), {.timeout = 1s}, [gap = gap](const CallResult& result) {
-        if (result.is_ok()) *gap = {};
-      });
+      session.call(kAppendMethod, as_bytes(input), {.timeout = 1s},
+                   [results = results](const CallResult& result) {
+                     if (result.is_ok()) {
+                       results->gap = {};
+                     } else {
+                       ++results->failure_count;
+                     }
+                   });
       simulation.run_for(interval);
-      *gap += interval;
-      longest_gap = std::max(longest_gap, *gap);
+      results->gap += interval;
+      longest_gap = std::max(longest_gap, results->gap);
     }
   }
   std::int64_t get_longest_gap_ms() const { return longest_gap / 1ms; }
@@ -40,10 +45,17 @@ class ReplicaLagFixture : public ShardFixture {
     return get_replica(index).get_statistics().commands_applied;
   }
 
-  Duration primary_apply_time{};
-  Duration backup_apply_time{};
-  /// The time since the last successful call of run_load. Callbacks can outlive the fixture's members.
-  std::shared_ptr<Duration> gap = std::make_shared<Duration>();
+  /// Of run_load.
+  struct LoadResults {
+    /// The time since the last successful call.
+    Duration gap{};
+    std::uint64_t failure_count = 0;
+  };
+
+  /// The time that each replica needs for a command.
+  std::array<Duration, kReplicaCount> apply_times{};
+  /// Callbacks can outlive the fixture's members.
+  std::shared_ptr<LoadResults> results = std::make_shared<LoadResults>();
   Duration longest_gap{};
 };
 

@@ -10,17 +10,20 @@ using SnapshotScheduleTest = ReplicaLagFixture;
 TEST_F(SnapshotScheduleTest, CheckpointsContinueWhileBothBackupsApplySlowly) {
   options.replica.data_directory = "data";
   options.replica.max_log_bytes = 8 << 20;
-  primary_apply_time = 1ms;
-  backup_apply_time = 4ms;
+  apply_times = {1ms, 4ms, 4ms};
   start_shard();
-  run_load(400ms, 2ms, 64 << 10);
+  const auto run_commands_until = [&](std::uint64_t command_count) {
+    for (int count = 0; count < 100 && count_commands(0) < command_count; ++count)
+      run_load(20ms, 2ms, 64 << 10);
+    ASSERT_GE(count_commands(0), command_count);
+  };
+  run_commands_until(200);
   const auto count_all_checkpoints = [&] {
     return count_checkpoints(0) + count_checkpoints(1) + count_checkpoints(2);
   };
   const std::uint64_t previous_count = count_all_checkpoints();
   // These commands have 12.5 MiB, and a checkpoint is due after each 4 MiB.
-  run_load(400ms, 2ms, 64 << 10);
-  ASSERT_GT(count_commands(0), 380);
+  run_commands_until(400);
   EXPECT_GT(count_all_checkpoints(), previous_count);
 }
 
