@@ -25,8 +25,9 @@ each snapshot. The second shard showed it too: one takeover on the busy machine 
 | Put the served time into the log | Exact, but a new format of entries and snapshots. |
 | **Backups count the served time too** | Chosen. Each replica notes the highest handle at every change of the epoch, and the time in which it was a current member of a serving shard. A new primary continues from those notes. |
 
-This departs from the design's "the present primary". The guarantee is the same: outcomes are kept for at least `resolution_timeout` of service. A replica that restarts or reads a snapshot has no notes, and
-starts the timeout again, so connections still accumulate if every new primary is under 5 minutes old (`ConnectionsExpireAlthoughEveryNewPrimaryHasJustRestarted`, an expected failure).
+This departs from the design's "the present primary". The guarantee is the same: outcomes are kept for at least `resolution_timeout` of service. A replica that restarts or reads a snapshot has no notes, so at first
+connections still accumulated if every new primary was under 5 minutes old. The peers' reports, once a second, now carry their oldest 16 notes as ages, and a replica adopts those that are older than its own
+(`ConnectionsExpireAlthoughEveryNewPrimaryHasJustRestarted`). A delayed report only understates an age. Only a restart of all three at once still loses the notes; avoiding that needs the served time in the log.
 
 ## Runs
 

@@ -56,25 +56,5 @@ TEST_F(KnownIssueReplicaMemoryTest, LargeResultsOfManyClientsDoNotBlockSmallComm
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(append_item("small"), "1"), "are reserved for small commands");
 }
 
-// See journal/soak.md.
-TEST_F(KnownIssueReplicaMemoryTest, ConnectionsExpireAlthoughEveryNewPrimaryHasJustRestarted) {
-  options.replica.server.tuning.idle_timeout = 2s;
-  options.replica.resolution_timeout = 1s;
-  start_shard();
-  for (const std::size_t primary_index : {1, 2, 0, 1, 2, 0, 1, 2, 0}) {
-    crpc::testing::Node& writer = simulation.add_client();
-    call_method(ShardedSession(writer.get_endpoint(), cluster->get_seeds(), "list").get_shard(0),
-                kAppendMethod, "x");
-    writer.crash();
-    get_node(primary_index).restart();
-    wait_until_healthy();
-    transfer_primary(primary_index);
-    simulation.run_for(550ms);
-  }
-  ASSERT_EQ(get_state(0).items.size(), 9);
-  const std::uint64_t connection_count = get_replica(0).get_statistics().connections;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(connection_count, 4), "connection_count");
-}
-
 }  // namespace
 }  // namespace crpc::replication::test

@@ -1,16 +1,27 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "crpc/replication/configuration_store.h"
 #include "replication/service/replicated_state.h"
 
 namespace crpc::replication::detail {
 
+/// The connections up to `handle` are of an earlier serving period.
+struct PeriodAge {
+  ConnectionHandle handle = 0;
+  /// The served time since their clients could last start a call. Negative if they still can.
+  std::int64_t age_ns = 0;
+};
+
 /// Decides on a primary when the connections that no client can use any more leave the log. Only time in
 /// which the shard serves counts, so an outage, a pause or a jump of the clock expires nothing. Backups count
-/// that time too, or frequent takeovers would postpone every expiry for ever.
+/// that time too, and a restarted replica adopts the others' counts, or frequent takeovers would postpone
+/// every expiry for ever.
 class ConnectionExpiry {
  public:
   /// A gap between two turns counts as `max_step` at most.
@@ -21,6 +32,7 @@ class ConnectionExpiry {
   void advance_time(const ReplicatedState& state, Epoch epoch, bool is_shard_serving, TimePoint now) {
     const Duration step = std::min(now - std::exchange(last_time_, now), max_step_);
     if (is_shard_serving) served_time_ += step;
+    last_handle_ = state.get_last_handle();
     if (std::exchange(epoch_, epoch).value_or(epoch) != epoch) end_period(state);
   }
   /// Call it before a snapshot is read. After a recovery, that may have given the handles to other
@@ -30,16 +42,45 @@ class ConnectionExpiry {
     epoch_.reset();
   }
 
+  /// Returns the oldest periods, in ascending order.
+  std::vector<PeriodAge> list_periods() const {
+    constexpr std::size_t kMaxPeriodCount = 16;
+    std::vector<PeriodAge> periods;
+    for (const DetachedHandle& end : period_ends_) {
+      if (periods.size() == kMaxPeriodCount) break;
+      periods.push_back({end.handle, (served_time_ - end.start_time).count()});
+    }
+    return periods;
+  }
+  /// `periods` are from list_periods of another replica, which has this one's history in `epoch`.
+  void adopt_periods(std::span<const PeriodAge> periods, Epoch epoch) {
+    if (epoch_ != epoch) return;
+    bool has_changed = false;
+    for (const PeriodAge& period : periods) {
+      // A recovery from this replica's log would give the later handles to other connections.
+      const DetachedHandle end{
+          std::min(period.handle, last_handle_),
+          served_time_ - std::clamp(Duration(period.age_ns), -validity_period_, timeout_)};
+      const auto next = std::ranges::lower_bound(period_ends_, end.handle, {}, &DetachedHandle::handle);
+      if (next != period_ends_.end() && next->start_time <= end.start_time + max_step_) continue;
+      std::erase_if(period_ends_, [&](const DetachedHandle& other) {
+        return other.handle <= end.handle && other.start_time >= end.start_time;
+      });
+      period_ends_.insert(std::ranges::lower_bound(period_ends_, end.handle, {}, &DetachedHandle::handle),
+                          end);
+      has_changed = true;
+    }
+    if (has_changed) update_start_times();
+  }
+
   /// No connection of an earlier serving period is usable in a new one.
   void begin_period(const ReplicatedState& state) {
     end_period(state);
     earlier_handles_.clear();
     ended_handles_.clear();
-    auto period_end = period_ends_.begin();
-    for (const ConnectionHandle handle : state.list_connections()) {
-      while (period_end->handle < handle) ++period_end;
-      earlier_handles_.push_back({handle, period_end->start_time});
-    }
+    for (const ConnectionHandle handle : state.list_connections())
+      earlier_handles_.push_back({handle, Duration::max()});
+    update_start_times();
   }
   /// The connection of `handle` has ended on this primary.
   void add_handle(ConnectionHandle handle) { ended_handles_.push_back({handle, served_time_}); }
@@ -73,6 +114,15 @@ class ConnectionExpiry {
       period_ends_.push_back({state.get_last_handle(), served_time_ + validity_period_});
   }
 
+  void update_start_times() {
+    auto period_end = period_ends_.begin();
+    for (DetachedHandle& detached : earlier_handles_) {
+      while (period_end != period_ends_.end() && period_end->handle < detached.handle) ++period_end;
+      if (period_end == period_ends_.end()) return;
+      detached.start_time = period_end->start_time;
+    }
+  }
+
   const Duration timeout_;
   /// An idle client does not notice the end of a period, and transmits a new call without a probe for this
   /// long; see Liveness::has_recent_ack.
@@ -80,7 +130,9 @@ class ConnectionExpiry {
   const Duration max_step_;
   Duration served_time_{};
   TimePoint last_time_;
+  /// Both are of the latest advance_time.
   std::optional<Epoch> epoch_;
+  ConnectionHandle last_handle_ = 0;
   /// In ascending order. Each also stands for the lower handles.
   std::deque<DetachedHandle> period_ends_;
   /// Each is in order of `start_time`: the connections of earlier periods, and those that ended in this one.

@@ -11,9 +11,10 @@ static auto tie_fields(FieldOrder, ReleaseProfile& value) {
   return std::tie(value.member_id, value.max_entry_version, value.methods, value.release_id);
 }
 static auto tie_fields(FieldOrder, LogPort& value) { return std::tie(value.token, value.port); }
+static auto tie_fields(FieldOrder, PeriodAge& value) { return std::tie(value.handle, value.age_ns); }
 static auto tie_fields(FieldOrder, PeerReport& value) {
   return std::tie(value.epoch, value.cut_off_client_count, value.marks, value.profile,
-                  value.silent_member_ids, value.log_port, value.election_timeout_us);
+                  value.silent_member_ids, value.log_port, value.election_timeout_us, value.periods);
 }
 
 void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_count) const {
@@ -22,6 +23,7 @@ void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_
   if (consensus_.is_ready()) report = {consensus_.get_epoch(), cut_off_client_count, history_.list_marks()};
   report.profile = releases_.make_own_profile();
   report.log_port = log_port_;
+  report.periods = expiry_.list_periods();
   report.election_timeout_us = static_cast<std::uint32_t>(election_timeout_ / std::chrono::microseconds(1));
   constexpr int kMaxUnansweredCount = 3;
   std::vector<MemberId>& silent_ids = report.silent_member_ids.emplace();
@@ -37,8 +39,13 @@ void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_
 
 void PeerMonitor::poll(TimePoint now) {
   update_election_timeout();
-  if (std::exchange(has_new_report_, false) && reports_.size() == kReplicaCount - 1) compare_checksums();
+  const bool has_new_report = std::exchange(has_new_report_, false);
+  if (has_new_report && reports_.size() == kReplicaCount - 1) compare_checksums();
   const bool is_ready = consensus_.is_ready();
+  if (has_new_report && is_ready) {
+    for (const auto& [address, report] : reports_)
+      if (report.periods) expiry_.adopt_periods(*report.periods, report.epoch);
+  }
   const bool has_become_ready = is_ready && !std::exchange(was_ever_ready_, true);
   const bool is_round_due = now >= next_round_time_;
   if (is_round_due) {

@@ -4,6 +4,7 @@
 
 #include "replication/consensus/consensus.h"
 #include "replication/service/checksum_history.h"
+#include "replication/service/connection_expiry.h"
 #include "replication/service/peer_releases.h"
 #include "replication/service/peer_sessions.h"
 #include "replication/service/primary_observer.h"
@@ -23,6 +24,7 @@ struct PeerReport {
   TailField<LogPort> log_port{};
   /// ReplicaOptions::election_timeout.
   TailField<std::uint32_t> election_timeout_us{};
+  TailField<std::vector<PeriodAge>> periods{};
 };
 
 /// Finds the faults that a replica cannot see alone. Once a second, each member fetches a report from the
@@ -34,11 +36,13 @@ class PeerMonitor {
  public:
   /// The arguments outlive this object.
   PeerMonitor(const Address& address, Consensus& consensus, const ChecksumHistory& history,
-              PrimaryObserver& observer, PeerSessions& peers, PeerReleases& releases, const LogPort& log_port,
-              Duration election_timeout, std::function<void(const std::string&)> log_warning)
+              ConnectionExpiry& expiry, PrimaryObserver& observer, PeerSessions& peers,
+              PeerReleases& releases, const LogPort& log_port, Duration election_timeout,
+              std::function<void(const std::string&)> log_warning)
       : address_(address),
         consensus_(consensus),
         history_(history),
+        expiry_(expiry),
         observer_(observer),
         peers_(peers),
         releases_(releases),
@@ -66,6 +70,7 @@ class PeerMonitor {
   const Address address_;
   Consensus& consensus_;
   const ChecksumHistory& history_;
+  ConnectionExpiry& expiry_;
   PrimaryObserver& observer_;
   PeerSessions& peers_;
   PeerReleases& releases_;

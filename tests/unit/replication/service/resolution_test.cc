@@ -310,6 +310,20 @@ TEST_F(ResolutionTest, FrequentTakeoversNeitherPostponeNorHastenAnExpiry) {
   EXPECT_EQ(get_replica(1).get_statistics().connections, 3);
 }
 
+TEST_F(ResolutionTest, ConnectionsExpireAlthoughEveryNewPrimaryHasJustRestarted) {
+  expire_two_seconds_after_takeover(options.replica);
+  start_shard();
+  for (const std::size_t primary_index : {1, 2, 0, 1, 2, 0, 1, 2, 0}) {
+    open_connection(wait_for_primary());
+    get_node(primary_index).restart();
+    wait_until_healthy();
+    transfer_primary(primary_index);
+    simulation.run_for(550ms);
+  }
+  // The takeovers after the last three connections were under 2 s ago.
+  EXPECT_EQ(get_replica(0).get_statistics().connections, 3);
+}
+
 TEST_F(ResolutionTest, BackupCountsNoOutageTowardsAnExpiry) {
   expire_two_seconds_after_takeover(options.replica);
   start_shard();
