@@ -38,4 +38,9 @@ Round-trip samples from overtaken acks gained nothing. Withdrawing false losses 
 
 **Limits.** Responses under 3 ms of jitter, and jitter with loss, stay well below the rate with a constant delay, and a response's window can need 0.5 s to grow. No false losses remain there; the cause was not traced. While a connection has held calls, its acks still cover only 64 packets.
 
-**Tests.** `BackupLinkTest.JitterSlowsARebuildLittleMoreThanAConstantDelay`, `ReorderedTransfer.*` and `PacketWindowTest.*`.
+A new flow under jitter stays near 20 MB/s for 60 ms, until its first RTT probe has measured the delay floor.
+
+**The test compared unequal things.** It rebuilt one backup twice. The second copy started on the connection to the previous process, lost its first chunks there, and repeated them after 150 ms, whatever the path.
+Each rebuild now has its own shard, with the same limit: 106 to 188 ms at 15 start times, against 73 to 77 ms with the constant delay.
+
+**Tests.** `RebuildTest.JitterSlowsARebuildLittleMoreThanAConstantDelay`, `ReorderedTransfer.*` and `PacketWindowTest.*`.

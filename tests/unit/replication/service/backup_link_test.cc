@@ -28,25 +28,32 @@ TEST_F(BackupLinkTest, AShardIsHealthyAsSoonAsAPausedBackupHasReturned) {
   }
 }
 
-TEST_F(BackupLinkTest, JitterSlowsARebuildLittleMoreThanAConstantDelay) {
-  constexpr std::size_t kItemCount = 64;
-  start_shard();
-  for (std::size_t index = 0; index < kItemCount; ++index) append_item(std::string(256 << 10, 'x'));
-  const auto measure_rebuild_ms = [this](const FaultOptions& faults) {
+/// Each measurement has its own shard. A second copy would start on the connection to the previous process,
+/// and wait for the repetition of its first chunks.
+class RebuiltShard : public ShardFixture {
+ public:
+  std::int64_t measure_rebuild_ms(const FaultOptions& faults) {
+    constexpr std::size_t kItemCount = 64;
+    start_shard();
+    for (std::size_t index = 0; index < kItemCount; ++index) append_item(std::string(256 << 10, 'x'));
     simulation.set_default_link({.faults = faults});
     const TimePoint start_time = simulation.get_time();
     get_node(2).restart();
     EXPECT_TRUE(simulation.run_until([this] { return get_state(2).items.size() == kItemCount; }, 60s));
     const Duration duration = simulation.get_time() - start_time;
     wait_until_healthy();
+    EXPECT_EQ(simulation.get_statistics().link_drops, 0U);
     return duration / 1ms;
-  };
-  const auto delayed_ms = measure_rebuild_ms({.delay = 1ms});
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+TEST(RebuildTest, JitterSlowsARebuildLittleMoreThanAConstantDelay) {
+  const std::int64_t delayed_ms = RebuiltShard().measure_rebuild_ms({.delay = 1ms});
   ASSERT_LT(delayed_ms, 250);
-  const auto jittered_ms = measure_rebuild_ms({.jitter = 1ms});
-  ASSERT_EQ(simulation.get_statistics().link_drops, 0U);
-  EXPECT_LT(jittered_ms, 3 * delayed_ms);
-  RecordProperty("jittered_ms", std::to_string(jittered_ms) + " against " + std::to_string(delayed_ms));
+  EXPECT_LT(RebuiltShard().measure_rebuild_ms({.jitter = 1ms}), 3 * delayed_ms);
 }
 
 }  // namespace
