@@ -13,14 +13,14 @@ void expect_missed_promise(const FanOutShape& shape) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(fraction, kPromisedRateFraction) << "rate under loss", "rate under loss");
 }
 
-// A copy in the same GSO batch is lost with its original, and second batches cost more than they save.
-TEST(KnownIssue, FanOutLoopKeepsItsRateWhenWholeBatchesAreLost) {
-  expect_missed_promise({.rtt = 200us, .drops_batches = true});
+// Nearly every burst has a loss, whose copy waits for up to half a round trip behind the first transmissions.
+TEST(KnownIssue, WideFanOutLoopKeepsItsRateIfItsBurstTakesHalfARoundTrip) {
+  expect_missed_promise({.rtt = 1ms, .server_count = 128, .call_count = 128, .bits_per_second = 1e9});
 }
 
-// The link has no time for copies, and nearly every burst waits for a retransmission.
-TEST(KnownIssue, WideFanOutLoopKeepsItsRateOnABusyLink) {
-  expect_missed_promise({.rtt = 500us, .server_count = 128, .call_count = 128, .bits_per_second = 1e9});
+// The same with busy processors: a copy in its original's GSO batch would be lost with it.
+TEST(KnownIssue, WideFanOutLoopKeepsItsRateWhenWholeBatchesAreLost) {
+  expect_missed_promise({.rtt = 500us, .server_count = 128, .call_count = 128, .drops_batches = true});
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "core/client/send_scheduler.h"
 
 #include <algorithm>
+#include <climits>
 
 namespace crpc::detail {
 namespace {
@@ -18,10 +19,9 @@ constexpr std::size_t kMinSplitBytes = 6000;
 constexpr double kMaxUncoveredLosses = 0.1;
 /// Of both directions together. Heavier loss is probably an overflow, which copies would worsen.
 constexpr double kMaxCopiedLossRate = 0.06;
-/// A copy joins the GSO batch of its original above this host lag, and below this network lag, as parts of
-/// the base round trip (journal/fan-out-redundancy.md).
-constexpr int kMinHostLagDivisor = 6;
-constexpr int kMaxNetworkLagDivisor = 16;
+/// An early copy must leave this part of a round trip before its request is overdue, to be worth its cost
+/// (journal/fan-out-redundancy.md).
+constexpr double kMinEarlyCopyGain = 0.4;
 /// A late batch exceeds its flow's limits up to this size, which is eight datagrams.
 constexpr double kMaxLateBatchBytes = 11200;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
@@ -38,6 +38,8 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time, Dur
   batch_delay_ =
       std::min(recovery_.get_batch_delay(TrafficClass::kSmall), context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
+  if (burst_.joined_packet_number != 0 && ack.largest_acked > burst_.joined_packet_number) [[unlikely]]
+    settle_joined_copy(ack);
   flows_[TrafficClass::kSmall].get_pacer().record_hold(hold_duration, arrival_time);
   if (flows_.has_bulk_flow())
     exchange_.get_transfers().set_link_full(!flows_[TrafficClass::kBulk].is_accelerating());
@@ -230,6 +232,7 @@ void SendScheduler::schedule_copies(PacketBuilder& builder, std::size_t call_cou
   const bool is_first_batch = burst_.start_time != bursts.get_start_time();
   burst_.start_time = bursts.get_start_time();
   burst_.last_send_time = now;
+  burst_.is_in_second_half = 2 * bursts.get_unsent_count() < burst_count;
 
   // The other batches of the burst are taken to need as many datagrams per call.
   const std::size_t datagram_count =
@@ -247,28 +250,52 @@ void SendScheduler::schedule_copies(PacketBuilder& builder, std::size_t call_cou
   if (is_first_batch || burst_.copy_time == TimePoint::max()) burst_.copied_sequences = sequences;
   burst_.copied_sequences.end = sequences.end;
 
-  // Copies follow the first transmissions, so they pass each processor and link while that is idle. A burst
-  // that takes as long as the round trip leaves no such time, so only its overdue requests are copied.
+  // A needless copy costs less than a needless probe, so its margin is a third of the PTO's.
   const RttEstimator& rtt = recovery_.get_rtt();
-  const Duration overdue_delay = (2 * rtt.get_smoothed_rtt() + rtt.get_probe_timeout()) / 3;
-  const BurstTracker::Lag lag = bursts.get_mean_lag();
-  const Duration total_lag = lag.host + lag.network;
-  burst_.copy_time = now + (2 * total_lag < rtt.get_smoothed_rtt() ? total_lag : overdue_delay);
-  // The processors have too little idle time for second batches, but the links have room for a datagram.
-  const Duration base_rtt = rtt.get_base_rtt();
-  if (datagram_count == 1 && lag.host < base_rtt && lag.host > base_rtt / kMinHostLagDivisor &&
-      lag.network < base_rtt / kMaxNetworkLagDivisor && builder.begin_packet()) {
+  const Duration overdue_delay =
+      rtt.get_smoothed_rtt() + (rtt.get_probe_timeout() - rtt.get_smoothed_rtt() * 5 / 4) / 3;
+  burst_.copy_time = burst_.overdue_time = now + overdue_delay;
+  if (datagram_count == 1 && bursts.decide_joined_copy(rtt.get_base_rtt()) && builder.begin_packet()) {
     exchange_.write_request_copies(builder, sequences);
     ++context_.statistics.repeat_datagrams_sent;
-    burst_.copy_time = now + overdue_delay;
+    if (burst_.joined_packet_number == 0)
+      burst_.joined_packet_number = builder.get_writer().get_packet_number();
+  } else {
+    burst_.copy_time = now + std::min(compute_early_copy_delay(call_count, burst_count), overdue_delay);
   }
+}
+
+// Early copies follow all first transmissions, so they pass each processor and link while that is idle. Only
+// the requests of the burst's last half round trip get one: the others are overdue before their turn.
+Duration SendScheduler::compute_early_copy_delay(std::size_t call_count, std::size_t burst_count) const {
+  const BurstTracker& bursts = context_.bursts;
+  const RttEstimator& rtt = recovery_.get_rtt();
+  const Duration base_rtt = rtt.get_base_rtt();
+  const Duration lag = bursts.get_mean_lag().host + bursts.get_mean_lag().network;
+  // Beside a burst of four round trips, a retransmission is short.
+  if (lag >= 2 * base_rtt) return Duration::max();
+  const auto compute_duration = [&](std::size_t count) {
+    return 2 * lag * static_cast<std::int64_t>(count) / static_cast<std::int64_t>(burst_count);
+  };
+  const Duration batch_duration = compute_duration(call_count);
+  if (compute_duration(bursts.get_unsent_count()) >= base_rtt / 2 || batch_duration >= rtt.get_smoothed_rtt())
+    return Duration::max();
+  return std::max(std::min(lag, base_rtt / 4), batch_duration / 2);
+}
+
+void SendScheduler::settle_joined_copy(const AckHeader& ack) {
+  const std::uint64_t distance = ack.largest_acked - std::exchange(burst_.joined_packet_number, 0);
+  if (distance + 1 >= CHAR_BIT * sizeof(ack.ack_mask)) return;
+  const std::uint64_t mask = std::uint64_t{ack.ack_mask} >> distance;
+  if ((mask & 1) == 0) context_.bursts.record_lost_joined_copy((mask & 2) == 0);
 }
 
 void SendScheduler::record_burst_lag(TimePoint send_time, Duration network_rtt, Duration hold_duration,
                                      TimePoint now) {
   if (send_time < burst_.start_time || send_time > burst_.last_send_time) return;
   context_.bursts.record_lag({.host = now - burst_.start_time - network_rtt - hold_duration,
-                              .network = network_rtt - recovery_.get_rtt().get_base_rtt()});
+                              .network = network_rtt - recovery_.get_rtt().get_base_rtt()},
+                             burst_.is_in_second_half);
 }
 
 bool SendScheduler::has_spare_capacity() const {
@@ -277,6 +304,12 @@ bool SendScheduler::has_spare_capacity() const {
 }
 
 void SendScheduler::send_copies(TimePoint now) {
+  // A thread that is late for an early copy has no idle time for it.
+  if (burst_.copy_time < burst_.overdue_time &&
+      burst_.overdue_time - now < kMinEarlyCopyGain * recovery_.get_rtt().get_smoothed_rtt()) {
+    burst_.copy_time = burst_.overdue_time;
+    return;
+  }
   burst_.copy_time = TimePoint::max();
   if (!has_spare_capacity() || get_small_pacer().get_free_window() == 0) return;
   PacketBuilder builder = make_builder(TrafficClass::kSmall, get_small_pacer().get_free_window(), now);

@@ -67,7 +67,12 @@ class SendScheduler {
     TimePoint start_time;
     TimePoint last_send_time;
     TimePoint copy_time = TimePoint::max();
+    /// When the answers should have arrived. An earlier `copy_time` is that of an early copy.
+    TimePoint overdue_time;
     Range copied_sequences;
+    /// Of a copy in its original's GSO batch, until an ack has passed it. Otherwise zero.
+    std::uint64_t joined_packet_number = 0;
+    bool is_in_second_half = false;
   };
 
   const Pacer& get_small_pacer() const { return flows_.get_pacer(TrafficClass::kSmall); }
@@ -87,6 +92,11 @@ class SendScheduler {
   void send_small_batch(bool is_validated, Duration lateness, TimePoint now);
   /// `builder` has `call_count` new calls. Decides whether and when they are sent again as part of a burst.
   void schedule_copies(PacketBuilder& builder, std::size_t call_count);
+  /// Returns the delay of early copies for a batch with `call_count` of the burst's `burst_count` calls, or
+  /// Duration::max() if it gets none.
+  Duration compute_early_copy_delay(std::size_t call_count, std::size_t burst_count) const;
+  /// `ack` has passed Burst::joined_packet_number.
+  void settle_joined_copy(const AckHeader& ack);
   /// False if the link, the server or the client's thread is known to be busy.
   bool has_spare_capacity() const;
   PacketBuilder begin_batch(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
@@ -40,6 +41,8 @@ class BurstTracker {
     return burst_count_ * kMaxConcurrentBursts + deferred_count_ > call_count ? burst_count_ : 0;
   }
   TimePoint get_start_time() const { return start_time_; }
+  /// Returns the calls of the burst that record_sent_calls has yet to see.
+  std::size_t get_unsent_count() const { return unsent_count_; }
 
   /// How much later the ack of a burst's packet is handled than the base round trip after the burst's start.
   /// The mean is about half of the time for which the burst occupies the processors, and the links.
@@ -47,12 +50,30 @@ class BurstTracker {
     Duration host{};
     Duration network{};
   };
-  void record_lag(const Lag& lag) {
-    lag_sum_.host += lag.host;
-    lag_sum_.network += lag.network;
-    ++lag_count_;
+  void record_lag(const Lag& lag, bool is_in_second_half) {
+    LagSum& sum = lag_sums_[is_in_second_half ? 1 : 0];
+    sum.host += lag.host;
+    sum.network += lag.network;
+    ++sum.sample_count;
   }
   const Lag& get_mean_lag() const { return mean_lag_; }
+
+  /// Returns true if a copy should join the GSO batch of its original, on a path with `base_rtt`. That saves
+  /// the processors a batch, but doubles the burst's time on the links.
+  bool decide_joined_copy(Duration base_rtt) {
+    if (queue_growth_ >=
+        std::min(mean_lag_.host / kHostLagsPerQueueGrowth, base_rtt / kRoundTripsPerQueueGrowth))
+      unjoined_burst_count_ = std::max(unjoined_burst_count_, kUnjoinedBurstsAfterQueue);
+    // A burst of over two round trips keeps the processors busy during all but its last retransmissions.
+    return unjoined_burst_count_ == 0 && mean_lag_.host < base_rtt;
+  }
+  /// A copy in its original's GSO batch was lost.
+  void record_lost_joined_copy(bool is_original_lost) {
+    batch_loss_score_ = std::max(0, batch_loss_score_ + (is_original_lost ? 1 : -1));
+    if (batch_loss_score_ < kMaxBatchLossScore) return;
+    --batch_loss_score_;
+    unjoined_burst_count_ = kUnjoinedBurstsAfterBatchLoss;
+  }
 
   /// Adds a connection's `loss_rate` to the mean of all connections, and returns that mean. With one datagram
   /// per burst, a connection alone needs hundreds of bursts to measure 1% loss, so the mean also stands in
@@ -70,30 +91,51 @@ class BurstTracker {
   /// Avoids slow subnormal arithmetic.
   static constexpr double kMinLossRate = 1e-6;
   static constexpr int kLagGainDivisor = 8;
+  /// At 1% of independent losses, the score reaches this once in about a million lost copies.
+  static constexpr int kMaxBatchLossScore = 3;
+  /// A link limits a burst if its queue grows by this part of the host lag, or of the base round trip.
+  static constexpr int kHostLagsPerQueueGrowth = 4;
+  static constexpr int kRoundTripsPerQueueGrowth = 16;
+  /// Only joined copies show what they do to a path, so they are tried again after this many bursts.
+  static constexpr int kUnjoinedBurstsAfterQueue = 64;
+  static constexpr int kUnjoinedBurstsAfterBatchLoss = 512;
+
+  struct LagSum : Lag {
+    std::int64_t sample_count = 0;
+  };
+
+  static void update_mean(Duration& mean, Duration sample) { mean += (sample - mean) / kLagGainDivisor; }
 
   void start_burst(TimePoint now) {
     start_time_ = now;
     is_growing_ = true;
     burst_count_ = unsent_count_ = 0;
-    if (lag_count_ == 0) return;
-    mean_lag_.host += (lag_sum_.host / lag_count_ - mean_lag_.host) / kLagGainDivisor;
-    mean_lag_.network += (lag_sum_.network / lag_count_ - mean_lag_.network) / kLagGainDivisor;
-    lag_sum_ = {};
-    lag_count_ = 0;
+    if (unjoined_burst_count_ > 0) --unjoined_burst_count_;
+    const std::int64_t sample_count = lag_sums_[0].sample_count + lag_sums_[1].sample_count;
+    if (sample_count == 0) return;
+    const auto [first, second] = std::exchange(lag_sums_, {});
+    update_mean(mean_lag_.host, (first.host + second.host) / sample_count);
+    update_mean(mean_lag_.network, (first.network + second.network) / sample_count);
+    if (first.sample_count > 0 && second.sample_count > 0)
+      update_mean(queue_growth_, second.network / second.sample_count - first.network / first.sample_count);
   }
 
   std::size_t call_count_ = 0;
   std::size_t deferred_count_ = 0;
   std::size_t burst_count_ = 0;
-  /// The calls of the burst that record_sent_calls has yet to see.
   std::size_t unsent_count_ = 0;
   /// The number of open calls has not fallen since `start_time_`.
   bool is_growing_ = false;
   TimePoint start_time_;
-  /// Both cover the time since `start_time_`.
-  Lag lag_sum_;
-  std::int64_t lag_count_ = 0;
+  /// Of the two halves of the burst, since `start_time_`.
+  std::array<LagSum, 2> lag_sums_{};
   Lag mean_lag_;
+  /// How much more network lag the second half of a burst has than the first. Unlike the mean, that excludes
+  /// jitter and the queues of other traffic.
+  Duration queue_growth_{};
+  /// Rises with each copy that was lost with its original, and falls with each that was lost alone.
+  int batch_loss_score_ = 0;
+  int unjoined_burst_count_ = 0;
   double mean_loss_rate_ = 0;
 };
 

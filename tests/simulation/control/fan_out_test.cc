@@ -20,9 +20,20 @@ INSTANTIATE_TEST_SUITE_P(
         FanOutShape{.name = "near_and_far_servers", .rtt = 2ms, .has_near_servers = true},
         FanOutShape{.name = "link_of_1_gbit", .rtt = 200us, .bits_per_second = 1e9},
         FanOutShape{.name = "link_of_250_mbit", .rtt = 500us, .bits_per_second = 250e6},
+        FanOutShape{.name = "wide_on_a_busy_link",
+                    .rtt = 500us,
+                    .server_count = 128,
+                    .call_count = 128,
+                    .bits_per_second = 1e9},
+        FanOutShape{.name = "lost_batches_beside_busy_processors", .rtt = 200us, .drops_batches = true},
         FanOutShape{.name = "deferred", .rtt = 200us, .deferral = 100us},
         FanOutShape{.name = "lost_batches", .rtt = 2ms, .drops_batches = true},
         FanOutShape{.name = "deferred_lost_batches", .rtt = 2ms, .deferral = 100us, .drops_batches = true}));
+
+// Second batches keep only 83% here.
+TEST(BurstCopies, JoinTheirBatchIfSingleDatagramsAreLost) {
+  EXPECT_GT(measure_rate_fraction({.rtt = 200us}), 0.9);
+}
 
 TEST(BurstCopies, AddNoLoadToABusyLink) {
   const FanOutShape shape{.rtt = 100us, .bits_per_second = 250e6};
