@@ -52,7 +52,7 @@ class CallHolder {
 
   /// Follows the handlers of a received batch, if one of them has held its call.
   virtual void finish_batch() = 0;
-  /// Follows AnswerSignal::raise_signal. Only it may call answer_call and abort_call.
+  /// Follows AnswerSignal::raise_signal and the wake time. Only it may call answer_call and abort_call.
   virtual void send_answers() = 0;
   /// Returns how long the layer would need for all held calls of the server, if nothing but its own work
   /// delayed them. Clients add slots only for a wait that this does not explain.
@@ -80,6 +80,11 @@ class HeldCalls {
   void set_holder(std::shared_ptr<CallHolder> holder) { holder_ = std::move(holder); }
   CallHolder* get_holder() const { return holder_.get(); }
   const std::shared_ptr<AnswerSignal>& get_signal() const { return signal_; }
+
+  /// Returns a reading of the socket's clock that is about 20 us old at most.
+  virtual TimePoint get_time() const = 0;
+  /// Requests one CallHolder::send_answers at `time`, in place of an earlier request.
+  void set_wake_time(TimePoint time) { wake_time_ = time; }
 
   // For the inline handler of a call.
 
@@ -120,6 +125,7 @@ class HeldCalls {
       : signal_(std::make_shared<AnswerSignal>(std::move(wake_socket))) {}
   ~HeldCalls() = default;
 
+  TimePoint get_wake_time() const { return wake_time_; }
   const StageTimes& get_stage_times() const { return stage_times_; }
   static CallContext* get_context(const ServerCall& call) { return call.context_; }
   static void release_context(ServerCall& call) {
@@ -129,6 +135,7 @@ class HeldCalls {
 
  private:
   StageTimes stage_times_;
+  TimePoint wake_time_ = TimePoint::max();
   std::shared_ptr<CallHolder> holder_;
   const std::shared_ptr<AnswerSignal> signal_;
 };

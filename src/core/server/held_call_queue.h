@@ -31,6 +31,7 @@ class HeldCallQueue final : public HeldCalls {
   /// Precedes the removal of the connections at the socket's destruction.
   void shut_down();
 
+  TimePoint get_time() const override { return context_.clock->get_coarse_time(); }
   ServerCallId get_call_id() const override { return {replies_.get_connection()->id, call_.get_sequence()}; }
   void restore_call(ServerCall& call) override;
   std::uint64_t get_acknowledged_sequence() override;
@@ -58,11 +59,13 @@ class HeldCallQueue final : public HeldCalls {
       return false;
     resumed_connection_ = nullptr;
     resumed_target_ = nullptr;
-    if (get_signal()->clear_signal()) send_answers();
+    if (get_signal()->clear_signal() || receive_horizon >= get_wake_time()) send_answers();
     defer_late_calls(receive_horizon);
     return true;
   }
-  TimePoint get_next_deadline() const { return get_signal()->is_raised() ? TimePoint{} : get_late_time(); }
+  TimePoint get_next_deadline() const {
+    return get_signal()->is_raised() ? TimePoint{} : std::min(get_late_time(), get_wake_time());
+  }
 
  private:
   /// Calls of one packet with consecutive ids and sequences, and equal parameters.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <utility>
 
 #include "crpc/types.h"
 
@@ -10,6 +11,12 @@ namespace crpc::replication::detail {
 /// Heartbeats and acknowledgements wait for the end of a turn, which therefore starts no entry after this
 /// long.
 inline constexpr Duration kMaxApplyTime = std::chrono::microseconds(500);
+
+/// Returns the next estimate of the time per call. One `sample`, which may have been preempted, changes it
+/// only by a bounded factor.
+inline Duration follow_call_time(Duration estimate, Duration sample) {
+  return std::max(std::clamp(sample, estimate / 2, estimate * 8), Duration(1));
+}
 
 /// Follows the speed of the state machine, so that an entry takes about kMaxApplyTime at most.
 class ApplySpeed {
@@ -22,10 +29,8 @@ class ApplySpeed {
     return std::clamp<std::size_t>(kMaxApplyTime / call_time_, 1, 2 * recent_call_count_);
   }
 
-  /// One group, which may have been preempted, changes the estimate only by a bounded factor.
   void record_group(std::size_t call_count, Duration duration) {
-    const Duration sample = duration / static_cast<Duration::rep>(call_count);
-    call_time_ = std::max(std::clamp(sample, call_time_ / 2, call_time_ * 8), Duration(1));
+    call_time_ = follow_call_time(call_time_, duration / static_cast<Duration::rep>(call_count));
     recent_call_count_ =
         std::max({call_count, recent_call_count_ - recent_call_count_ / 8, kMinRecentCallCount});
   }
@@ -36,6 +41,29 @@ class ApplySpeed {
   Duration call_time_ = std::chrono::microseconds(1);
   /// A few cheap calls say little about the next burst, so groups grow by steps.
   std::size_t recent_call_count_ = kMinRecentCallCount;
+};
+
+/// The unapplied work that keeps the log thread busy across a commit. More would only be a queue in which no
+/// call can be refused or overtaken.
+class ApplyWindow {
+ public:
+  static constexpr Duration kMinWindow = std::chrono::milliseconds(4);
+
+  Duration get_window() const { return kMinWindow + 2 * commit_time_; }
+  /// The log thread had nothing to apply until a group was confirmed, `latency` after it was gathered.
+  void record_wait(Duration latency) {
+    commit_time_ = std::max(commit_time_, std::min(latency, get_window()));
+  }
+  void advance_time(TimePoint now) {
+    commit_time_ -= std::min(commit_time_ / 2, (now - std::exchange(time_, now)) / kDecayDivisor);
+  }
+
+ private:
+  static constexpr int kDecayDivisor = 32;
+
+  /// The highest recent latency.
+  Duration commit_time_{};
+  TimePoint time_;
 };
 
 }  // namespace crpc::replication::detail

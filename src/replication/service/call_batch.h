@@ -23,6 +23,10 @@ enum class BatchOutcome : std::uint8_t {
   kUndecided,  ///< Its records are in an entry that another primary may commit.
 };
 
+inline constexpr std::size_t kMaxBatchCallCount = 64;
+/// A batch that waits this much longer than the ApplyWindow shows that the estimates of its socket are wrong.
+inline constexpr Duration kMaxUnexpectedWait = std::chrono::milliseconds(20);
+
 /// The calls of one socket for one entry. The socket writes their operations in the format of the
 /// log, and the log thread writes their results.
 struct CallBatch {
@@ -30,11 +34,15 @@ struct CallBatch {
   ByteBuffer queries;
   /// A guess of the size of `results`, within its capacity.
   std::size_t expected_result_bytes = 0;
+  /// No query starts from then on.
+  TimePoint query_deadline = TimePoint::max();
 
   /// Those of `records`, and from `query_offset` on those of `queries`.
   alignas(64) ByteBuffer results;
   std::size_t query_offset = 0;
   BatchOutcome outcome = BatchOutcome::kRefused;
+  /// The time of its operations. Those queries that have no result did not run.
+  Duration work_time{};
   ServingPeriod period = kNotServing;
   Epoch epoch = 0;
   crpc::detail::StageTimes stage_times;
@@ -53,6 +61,8 @@ class BatchRing {
     std::uint16_t call_count;
     /// The number of received batches that it joins.
     std::uint16_t exchange_count;
+    /// The socket's estimate of CallBatch::work_time.
+    Duration expected_time;
   };
 
   explicit BatchRing(std::shared_ptr<crpc::detail::AnswerSignal> answer_signal)
@@ -61,18 +71,19 @@ class BatchRing {
   // For the thread that runs the socket.
   std::uint64_t count_outstanding_batches() const { return submitted_count_ - reclaimed_count_; }
   /// Requires fewer than kCapacity outstanding batches.
-  void submit_batch(CallBatch& batch, std::size_t call_count, std::size_t exchange_count) {
+  void submit_batch(CallBatch& batch, std::size_t call_count, std::size_t exchange_count,
+                    Duration expected_time) {
     slots_[submitted_count_ % kCapacity] = {&batch, static_cast<std::uint32_t>(batch.records.size()),
                                             static_cast<std::uint16_t>(call_count),
-                                            static_cast<std::uint16_t>(exchange_count)};
-    submitted_call_count_ += call_count;
+                                            static_cast<std::uint16_t>(exchange_count), expected_time};
+    submitted_time_ += expected_time.count();
     submission_.store(++submitted_count_ | kWithdrawableBit);
   }
   /// Undoes the last submit_batch. Returns false if the log thread has seen that batch.
   bool try_withdraw_batch() {
     std::uint64_t expected_submission = submitted_count_ | kWithdrawableBit;
     if (!submission_.compare_exchange_strong(expected_submission, submitted_count_ - 1)) return false;
-    submitted_call_count_ -= slots_[--submitted_count_ % kCapacity].call_count;
+    submitted_time_ -= slots_[--submitted_count_ % kCapacity].expected_time.count();
     return true;
   }
   [[gnu::always_inline]] void prefetch_submission() const {
@@ -103,8 +114,9 @@ class BatchRing {
   const Slot* peek_slot() const {
     return taken_count_ == acquired_count_ ? nullptr : &slots_[taken_count_ % kCapacity];
   }
-  void take_slot() { taken_call_count_ += slots_[taken_count_++ % kCapacity].call_count; }
-  std::uint64_t count_waiting_calls() const { return submitted_call_count_ - taken_call_count_; }
+  void take_slot() { taken_time_ += slots_[taken_count_++ % kCapacity].expected_time.count(); }
+  /// Returns the expected time of the batches that were not taken.
+  Duration get_waiting_time() const { return Duration(submitted_time_ - taken_time_); }
   [[gnu::always_inline]] void prefetch_return() const {
     crpc::detail::prefetch_for_write(&published_finished_count_, 1);
     crpc::detail::prefetch_for_write(answer_signal_.get(), sizeof(crpc::detail::AnswerSignal));
@@ -123,13 +135,13 @@ class BatchRing {
   const std::shared_ptr<crpc::detail::AnswerSignal> answer_signal_;
   std::uint64_t acquired_count_ = 0;
   std::uint64_t taken_count_ = 0;
-  std::uint64_t taken_call_count_ = 0;
+  std::uint64_t taken_time_ = 0;
   std::uint64_t finished_count_ = 0;
   alignas(64) std::uint64_t submitted_count_ = 0;
   std::uint64_t reclaimed_count_ = 0;
   /// The number of submitted batches, with kWithdrawableBit until the log thread has acquired the last.
   alignas(64) std::atomic<std::uint64_t> submission_{0};
-  Counter submitted_call_count_;
+  Counter submitted_time_;
   alignas(64) std::atomic<std::uint64_t> published_finished_count_{0};
   alignas(64) std::array<Slot, kCapacity> slots_{};
 };

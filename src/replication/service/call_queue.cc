@@ -13,6 +13,11 @@ namespace {
 constexpr std::size_t kFullBatchBytes = std::size_t{32} << 10;
 /// A queued command cannot be refused any more, so a call needs this many times the backlog.
 constexpr int kBacklogFactor = 4;
+/// An operation starts only while its call has this part of the time that it had on arrival, so that the
+/// refusal arrives before the deadline.
+constexpr int kRefusalMarginDivisor = 8;
+/// After batches with this many bytes of results, the thread receives and sends before it answers more.
+constexpr std::size_t kMaxAnsweredBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxFreeBatches = 64;
 constexpr std::size_t kExpectedResultBytes = 16;
 constexpr std::size_t kMaxPrefetchedBufferBytes = 1024;
@@ -30,6 +35,10 @@ void write_operation_header(std::byte* input, std::size_t input_bytes, std::uint
               OperationHeader{static_cast<std::uint32_t>(input_bytes),
                               static_cast<std::uint16_t>(sequence_offset), has_method});
   if (has_method) store_value(input - sizeof(std::uint64_t), std::uint64_t{new_method->id});
+}
+
+TimePoint compute_refusal_time(const ServerCall& call, TimePoint now) {
+  return call.get_deadline() - (call.get_deadline() - now) / kRefusalMarginDivisor;
 }
 
 // A second handle would let a late command of the first one pass that one's fence.
@@ -115,6 +124,11 @@ inline bool CallQueue::run_prepare(ServerCall& call, const ReplicatedMethod& met
     call.refuse("Prepare neither set the proposal nor answered the call", Status::kHandlerError);
     return false;
   }
+  if (method.is_unknown_to_peer.load(std::memory_order_relaxed) && proposal.selected_ == &proposal.commands_)
+      [[unlikely]] {
+    call.refuse(kUnknownToPeerMessage, Status::kUnavailable);
+    return false;
+  }
   const std::size_t input_bytes = proposal.selected_->bytes->size() - proposal.selected_->input_offset;
   if (input_bytes <= max_input_bytes_) [[likely]]
     return true;
@@ -124,20 +138,20 @@ inline bool CallQueue::run_prepare(ServerCall& call, const ReplicatedMethod& met
   return false;
 }
 
-void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& method) {
-  if (!admit_call(call, kMaxOperationBatches)) return;
-  if (const Duration backlog = context_.serving.get_backlog();
-      backlog != Duration::zero() && kBacklogFactor * backlog > call.get_remaining_time()) [[unlikely]] {
-    return call.refuse("the log thread's backlog exceeds a quarter of the call's remaining time",
-                       Status::kServerOverloaded);
-  }
-  const auto [connection_id, sequence] = socket_.get_call_id();
-  const Binding& binding = find_binding(connection_id);
-  if (binding.handle != kNoConnection && binding.period != context_.serving.get_period()) [[unlikely]] {
-    return call.refuse("the replica has stopped serving since the connection was opened",
-                       Status::kUnavailable, kNotServingErrorCode);
-  }
+inline bool CallQueue::check_wait(ServerCall& call, Duration wait) const {
+  if (wait == Duration::zero() || kBacklogFactor * wait <= call.get_remaining_time()) [[likely]]
+    return true;
+  call.refuse("the log thread's backlog exceeds a quarter of the call's remaining time",
+              Status::kServerOverloaded);
+  return false;
+}
 
+template <class Prepare, class GetSequence>
+[[gnu::always_inline]] inline bool CallQueue::write_operation(QueuedCall& call, std::uint64_t sequence,
+                                                              ConnectionHandle handle, Prepare prepare,
+                                                              GetSequence get_acknowledged_sequence) {
+  const std::uint64_t connection_id = call.connection_id;
+  const ReplicatedMethod& method = *call.method;
   // Prepare writes the input in place, so both kinds of header are planned first.
   SocketBatch& batch = get_open_batch();
   const std::size_t record_bytes = batch.records.size();
@@ -151,16 +165,10 @@ void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& metho
                                      count_header_bytes(changes_command_method);
   Proposal proposal({&batch.records, command_offset},
                     {&batch.queries, query_bytes + count_header_bytes(changes_query_method)});
-  const Proposal::Destination* destination =
-      run_prepare(call, method, proposal) ? proposal.selected_ : nullptr;
-  if (method.is_unknown_to_peer.load(std::memory_order_relaxed) && destination == &proposal.commands_)
-      [[unlikely]] {
-    call.refuse(kUnknownToPeerMessage, Status::kUnavailable);
-    destination = nullptr;
-  }
+  const Proposal::Destination* const destination = prepare(proposal) ? proposal.selected_ : nullptr;
   if (destination != &proposal.commands_) batch.records.truncate(record_bytes);
   if (destination != &proposal.queries_) batch.queries.truncate(query_bytes);
-  if (destination == nullptr) return;
+  if (destination == nullptr) return false;
 
   std::byte* const input = destination->bytes->data() + destination->input_offset;
   const std::size_t input_bytes = destination->bytes->size() - destination->input_offset;
@@ -168,26 +176,136 @@ void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& metho
   if (is_query) {
     write_operation_header(input, input_bytes, 0, changes_query_method ? &method : nullptr);
     last_query_method_ = &method;
+    batch.refusal_time = std::min(batch.refusal_time, call.refusal_time);
   } else {
     if (starts_run) {
       run_ = {.connection_id = connection_id, .first_sequence = sequence, .record_offset = record_bytes};
-      store_value(batch.records.data() + record_bytes + sizeof(RecordHeader),
-                  binding.handle == kNoConnection ? kRegisteredRun
-                                                  : RunHeader{sequence, socket_.get_acknowledged_sequence()});
+      store_value(
+          batch.records.data() + record_bytes + sizeof(RecordHeader),
+          handle == kNoConnection ? kRegisteredRun : RunHeader{sequence, get_acknowledged_sequence()});
     }
     const std::size_t body_bytes = batch.records.size() - run_.record_offset - sizeof(RecordHeader);
     store_value(batch.records.data() + run_.record_offset,
-                RecordHeader{RecordKind::kCalls, static_cast<std::uint32_t>(body_bytes), binding.handle});
+                RecordHeader{RecordKind::kCalls, static_cast<std::uint32_t>(body_bytes), handle});
     write_operation_header(input, input_bytes, sequence - run_.first_sequence,
                            changes_command_method ? &method : nullptr);
     run_.last_sequence = sequence;
     run_.method = &method;
   }
-  hold_call(call, {.connection_id = connection_id,
-                   .method = &method,
-                   .input_offset = static_cast<std::uint32_t>(destination->input_offset),
-                   .input_bytes = static_cast<std::uint32_t>(input_bytes),
-                   .kind = is_query ? CallKind::kQuery : CallKind::kCommand});
+  call.input_offset = static_cast<std::uint32_t>(destination->input_offset);
+  call.input_bytes = static_cast<std::uint32_t>(input_bytes);
+  call.kind = is_query ? CallKind::kQuery : CallKind::kCommand;
+  return true;
+}
+
+// The estimates limit the work ahead of a call. The age covers what they miss: operations that have become
+// slow, a stall, or a log that accepts no entry.
+inline bool CallQueue::is_window_full(TimePoint now) const {
+  if (submitted_batches_.empty()) return false;
+  const Duration window = context_.serving.get_window();
+  const std::int64_t socket_count =
+      context_.serving.get_queue_totals().socket_count.load(std::memory_order_relaxed);
+  return charged_time_ * std::max<std::int64_t>(socket_count, 1) >= window ||
+         now - submitted_batches_.front()->submit_time > window + kMaxUnexpectedWait;
+}
+
+void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& method) {
+  if (!admit_call(call, kMaxOperationBatches)) return;
+  const auto [connection_id, sequence] = socket_.get_call_id();
+  const Binding& binding = find_binding(connection_id);
+  if (binding.handle != kNoConnection && binding.period != context_.serving.get_period()) [[unlikely]] {
+    return call.refuse("the replica has stopped serving since the connection was opened",
+                       Status::kUnavailable, kNotServingErrorCode);
+  }
+  if (!has_open_operation_) {
+    open_time_ = socket_.get_time();
+    if (!waiting_calls_.empty() || is_window_full(open_time_)) [[unlikely]]
+      return postpone_operation(call, method);
+  }
+  if (!check_wait(call, context_.serving.get_backlog())) return;
+  QueuedCall queued_call{.connection_id = connection_id,
+                         .method = &method,
+                         .refusal_time = compute_refusal_time(call, open_time_)};
+  if (write_operation(
+          queued_call, sequence, binding.handle,
+          [&](Proposal& proposal) { return run_prepare(call, method, proposal); },
+          [this] { return socket_.get_acknowledged_sequence(); })) {
+    has_open_operation_ = true;
+    hold_call(call, queued_call);
+  }
+}
+
+void CallQueue::postpone_operation(ServerCall& call, const ReplicatedMethod& method) {
+  const auto [connection_id, sequence] = socket_.get_call_id();
+  const Binding binding = find_binding(connection_id);
+  if (!check_wait(call, context_.serving.get_backlog() + waiting_calls_.estimate_wait(connection_id))) return;
+  WaitingCall waiting_call{
+      .connection_id = connection_id,
+      .period = binding.handle != kNoConnection ? binding.period : context_.serving.get_period(),
+      .method = &method,
+      .refusal_time = compute_refusal_time(call, open_time_),
+      .input = {}};
+  Proposal proposal({&waiting_call.input, 0}, {&waiting_call.input, 0});
+  if (!run_prepare(call, method, proposal)) return;
+  waiting_call.is_query = proposal.selected_ == &proposal.queries_;
+  if (binding.handle != kNoConnection) waiting_call.run = {sequence, socket_.get_acknowledged_sequence()};
+  waiting_call.handle = binding.handle;
+  waiting_call.id = socket_.hold_call(call);
+  waiting_calls_.add_call(std::move(waiting_call), open_time_);
+  socket_.set_wake_time(is_window_full(open_time_) ? waiting_calls_.get_next_deadline() : TimePoint{});
+}
+
+void CallQueue::submit_waiting_calls(TimePoint now) {
+  finish_batch();
+  while (!waiting_calls_.empty() && !is_window_full(now) &&
+         ring_.count_outstanding_batches() < kMaxOperationBatches) {
+    const FairQueue::Turn turn = waiting_calls_.get_next_turn();
+    const TimePoint end_time = now + context_.serving.get_backlog() + turn.expected_time;
+    const SocketBatch& batch = get_open_batch();
+    while (batch.calls.size() < turn.max_call_count && batch.count_input_bytes() < kFullBatchBytes) {
+      const std::optional<WaitingCall> call = waiting_calls_.take_call(turn.connection_id);
+      if (!call) break;
+      end_time < call->refusal_time ? write_waiting_call(*call) : refuse_late_call(*call);
+    }
+    if (!batch.calls.empty()) submit_open_batch(&turn);
+  }
+}
+
+void CallQueue::write_waiting_call(const WaitingCall& call) {
+  if (call.period != context_.serving.get_period()) return refuse_outdated_call(call);
+  if (!call.is_query && call.method->is_unknown_to_peer.load(std::memory_order_relaxed)) {
+    return socket_.answer_call(call.id, [](ServerCall refused_call) {
+      refused_call.refuse(kUnknownToPeerMessage, Status::kUnavailable);
+    });
+  }
+  QueuedCall queued_call{.id = call.id,
+                         .connection_id = call.connection_id,
+                         .method = call.method,
+                         .refusal_time = call.refusal_time};
+  const auto copy_input = [&](Proposal& proposal) {
+    call.is_query ? proposal.set_query(call.input.get_view()) : proposal.set_command(call.input.get_view());
+    return true;
+  };
+  write_operation(queued_call, call.run.first_sequence, call.handle, copy_input,
+                  [&] { return call.run.acknowledged_sequence; });
+  open_batch_->calls.push_back(queued_call);
+}
+
+void CallQueue::refuse_late_call(const WaitingCall& call) {
+  socket_.answer_call(call.id, [](ServerCall refused_call) {
+    refused_call.refuse("the call has waited for the log thread until too little of its time remained",
+                        Status::kServerOverloaded);
+  });
+}
+
+void CallQueue::refuse_outdated_call(const WaitingCall& call) {
+  socket_.answer_call(call.id,
+                      [this](ServerCall refused_call) { context_.serving.refuse_call(refused_call); });
+}
+
+Duration CallQueue::get_backlog() const {
+  return context_.serving.get_backlog() +
+         Duration(context_.serving.get_queue_totals().expected_time.load(std::memory_order_relaxed));
 }
 
 void CallQueue::submit_open(ServerCall& call) {
@@ -279,6 +397,7 @@ void CallQueue::SocketBatch::take_calls(SocketBatch& other) {
   calls.insert(calls.end(), other.calls.begin(), other.calls.end());
   records.append_bytes(other.records.get_view());
   queries.append_bytes(other.queries.get_view());
+  refusal_time = std::min(refusal_time, std::exchange(other.refusal_time, TimePoint::max()));
   other.calls.clear();
   other.records.truncate(0);
   other.queries.truncate(0);
@@ -297,27 +416,49 @@ inline void CallQueue::SocketBatch::prefetch_shared_lines() const {
 bool CallQueue::try_withdraw_batch() {
   if (submitted_batches_.empty()) return false;
   const SocketBatch& last = *submitted_batches_.back();
-  return last.count_input_bytes() + open_batch_->count_input_bytes() <= kFullBatchBytes &&
+  return !last.turn_connection_id &&
+         last.count_input_bytes() + open_batch_->count_input_bytes() <= kFullBatchBytes &&
          last.calls.size() + open_batch_->calls.size() <= context_.serving.get_full_batch_call_count() &&
          ring_.try_withdraw_batch();
 }
 
-// A batch costs the log thread about ten cache misses, so the calls for one entry share one.
 void CallQueue::finish_batch() {
-  if (!open_batch_ || open_batch_->calls.empty()) return;
+  if (open_batch_ && !open_batch_->calls.empty()) submit_open_batch(nullptr);
+}
+
+// A batch costs the log thread about ten cache misses, so the calls for one entry share one.
+void CallQueue::submit_open_batch(const FairQueue::Turn* turn) {
   run_.method = last_query_method_ = nullptr;
   cached_connection_id_.reset();
-  if (try_withdraw_batch()) {
+  has_open_operation_ = false;
+  if (turn == nullptr && try_withdraw_batch()) {
+    charged_time_ -= submitted_batches_.back()->charged_time;
     submitted_batches_.back()->take_calls(*open_batch_);
   } else {
     open_batch_->exchange_count = 0;
+    open_batch_->submit_time = socket_.get_time();
     submitted_batches_.push_back(std::move(open_batch_));
   }
   SocketBatch& batch = *submitted_batches_.back();
+  const auto call_count = static_cast<Duration::rep>(batch.calls.size());
+  const Duration expected_time =
+      (turn != nullptr ? turn->expected_time : waiting_calls_.get_default_call_time()) * call_count;
+  if (turn != nullptr) {
+    batch.turn_connection_id = turn->connection_id;
+    batch.charged_time = turn->charged_time * call_count;
+    batch.query_deadline = batch.refusal_time;
+    waiting_calls_.charge_time(turn->connection_id, batch.charged_time);
+  } else {
+    batch.charged_time = expected_time;
+    // These queries may be the cause of that wait, so they return to be scheduled by their connections.
+    batch.query_deadline =
+        std::min(batch.refusal_time, batch.submit_time + context_.serving.get_window() + kMaxUnexpectedWait);
+  }
+  charged_time_ += batch.charged_time;
   batch.expected_result_bytes = std::min(batch.results.capacity(), batch.calls.size() * kExpectedResultBytes);
   batch.submitted_views = {batch.records.get_view(), batch.queries.get_view(),
                            ByteView(batch.results.data(), batch.expected_result_bytes)};
-  ring_.submit_batch(batch, batch.calls.size(), ++batch.exchange_count);
+  ring_.submit_batch(batch, batch.calls.size(), ++batch.exchange_count, expected_time);
   if (!context_.gather_signal.is_raised()) context_.gather_signal.raise_signal();
 }
 
@@ -327,30 +468,53 @@ void CallQueue::send_answers() {
     log_acknowledgements();
   if (const std::byte* const input = context_.serving.get_hung_query()) [[unlikely]]
     refuse_hung_query(input);
-  if (const ServingPeriod period = context_.serving.get_period(); period > checked_period_) [[unlikely]]
+  const ServingPeriod period = context_.serving.get_period();
+  if (period > checked_period_) [[unlikely]]
     retire_outdated_connections(period);
-  answer_batches();
+  // This precedes the abort of their connections, which would leave their outcome unknown.
+  if (std::exchange(answered_period_, period) != period) [[unlikely]] {
+    for (const WaitingCall& call : waiting_calls_.take_calls_if(
+             [period](const WaitingCall& waiting_call) { return waiting_call.period != period; }))
+      refuse_outdated_call(call);
+  }
+  const TimePoint now = socket_.get_time();
+  answer_batches(now);
+  if (now >= waiting_calls_.get_next_deadline()) [[unlikely]] {
+    for (const WaitingCall& call : waiting_calls_.take_late_calls(now)) refuse_late_call(call);
+  }
+  if (!waiting_calls_.empty()) [[unlikely]]
+    submit_waiting_calls(now);
+  socket_.set_wake_time(waiting_calls_.get_next_deadline());
 }
 
 void CallQueue::refuse_hung_query(const std::byte* input) {
   const QueuedCall* hung_call = nullptr;
+  // That client's later queries of the method are likely to hang the next primary, and so the shard.
+  const auto is_related = [&](const auto& call) {
+    return hung_call != nullptr && call.connection_id == hung_call->connection_id &&
+           call.method == hung_call->method;
+  };
+  const auto refuse_query = [&](crpc::detail::HeldCallId id) {
+    socket_.answer_call(id, [is_hung = id == hung_call->id](ServerCall refused_call) {
+      refused_call.refuse(
+          fmt::format("run_query has not returned {}within {} election timeouts",
+                      is_hung ? "" : "from an earlier call of this method ", WorkMonitor::kMaxBusyTimeouts),
+          Status::kHandlerError);
+    });
+  };
   for (const auto& batch : submitted_batches_) {
     for (QueuedCall& call : batch->calls) {
       if (call.kind != CallKind::kQuery) continue;
       if (hung_call == nullptr && batch->queries.data() + call.input_offset == input) hung_call = &call;
-      // That client's later queries of the method are likely to hang the next primary, and so the shard.
-      if (hung_call == nullptr || call.connection_id != hung_call->connection_id ||
-          call.method != hung_call->method)
-        continue;
+      if (!is_related(call)) continue;
       call.kind = CallKind::kRefusedQuery;
-      socket_.answer_call(call.id, [is_hung = &call == hung_call](ServerCall refused_call) {
-        refused_call.refuse(
-            fmt::format("run_query has not returned {}within {} election timeouts",
-                        is_hung ? "" : "from an earlier call of this method ", WorkMonitor::kMaxBusyTimeouts),
-            Status::kHandlerError);
-      });
+      refuse_query(call.id);
     }
   }
+  for (const WaitingCall& call : waiting_calls_.take_calls_if([&](const WaitingCall& waiting_call) {
+         return waiting_call.is_query && is_related(waiting_call);
+       }))
+    refuse_query(call.id);
 }
 
 void CallQueue::retire_outdated_connections(ServingPeriod period) {
@@ -360,36 +524,74 @@ void CallQueue::retire_outdated_connections(ServingPeriod period) {
   }
 }
 
-void CallQueue::answer_batches() {
+void CallQueue::answer_batches(TimePoint now) {
   if (submitted_batches_.empty()) return;
   submitted_batches_.front()->prefetch_shared_lines();
-  while (ring_.reclaim_batch()) {
+  for (std::size_t answered_bytes = 0; ring_.has_returned_batch();) {
+    if (answered_bytes >= kMaxAnsweredBytes) [[unlikely]]
+      return socket_.get_signal()->raise_signal();
+    ring_.reclaim_batch();
     std::unique_ptr<SocketBatch> batch = std::move(submitted_batches_.front());
     submitted_batches_.pop_front();
     if (ring_.has_returned_batch()) submitted_batches_.front()->prefetch_shared_lines();
-    answer_batch(*batch);
+    answer_batch(*batch, now);
+    answered_bytes += batch->results.size();
     if (free_batches_.size() == kMaxFreeBatches) continue;
     for (ByteBuffer* bytes : {&batch->records, &batch->queries, &batch->results})
       bytes->clear(2 * kFullBatchBytes);
     batch->calls.clear();
+    batch->refusal_time = TimePoint::max();
+    batch->turn_connection_id.reset();
     free_batches_.push_back(std::move(batch));
   }
 }
 
-void CallQueue::answer_batch(const SocketBatch& batch) {
+void CallQueue::postpone_query(const SocketBatch& batch, const QueuedCall& call, TimePoint now) {
+  if (!batch.turn_connection_id) waiting_calls_.forget_call_time(call.connection_id);
+  ByteBuffer input;
+  input.append_bytes(batch.queries.get_view().subspan(call.input_offset, call.input_bytes));
+  waiting_calls_.add_call({.id = call.id,
+                           .connection_id = call.connection_id,
+                           .period = batch.period,
+                           .method = call.method,
+                           .is_query = true,
+                           .refusal_time = call.refusal_time,
+                           .input = std::move(input)},
+                          now);
+}
+
+inline void CallQueue::record_work_time(const SocketBatch& batch, std::size_t finished_count, TimePoint now) {
+  charged_time_ -= batch.charged_time;
+  if (batch.outcome != BatchOutcome::kApplied) return;
+  if (batch.turn_connection_id)
+    waiting_calls_.charge_time(*batch.turn_connection_id, batch.work_time - batch.charged_time);
+  if (finished_count == 0) return;
+  const Duration call_time = batch.work_time / static_cast<Duration::rep>(finished_count);
+  waiting_calls_.record_call_time(call_time);
+  if (batch.turn_connection_id) waiting_calls_.record_turn(*batch.turn_connection_id, call_time, now);
+}
+
+void CallQueue::answer_batch(const SocketBatch& batch, TimePoint now) {
   current_batch_ = &batch;
   socket_.set_stage_times(batch.stage_times);
   FieldReader record_results(batch.results.get_view());
   FieldReader query_results(batch.results.get_view().subspan(batch.query_offset));
+  std::size_t finished_count = batch.calls.size();
   for (const QueuedCall& call : batch.calls) {
     if (call.kind >= CallKind::kRefusedQuery) [[unlikely]] {
-      if (call.kind != CallKind::kAcknowledge && batch.outcome == BatchOutcome::kApplied)
-        read_result(call.kind == CallKind::kExpire ? record_results : query_results);
+      FieldReader& results = call.kind == CallKind::kExpire ? record_results : query_results;
+      if (call.kind != CallKind::kAcknowledge && !results.is_finished()) read_result(results);
       continue;
     }
     current_call_ = &call;
     if (batch.outcome == BatchOutcome::kApplied) [[likely]] {
-      current_result_ = read_result(call.kind == CallKind::kQuery ? query_results : record_results);
+      FieldReader& results = call.kind == CallKind::kQuery ? query_results : record_results;
+      if (results.is_finished()) [[unlikely]] {
+        postpone_query(batch, call, now);
+        --finished_count;
+        continue;
+      }
+      current_result_ = read_result(results);
     } else if (batch.outcome == BatchOutcome::kUndecided && call.kind == CallKind::kCommand) {
       // The next primary may commit the command. Any other call has no effect that a repetition would double.
       socket_.abort_call(call.id);
@@ -401,6 +603,7 @@ void CallQueue::answer_batch(const SocketBatch& batch) {
       if (find_binding(call.connection_id).handle != handle) context_.report_detached_handle(handle);
     }
   }
+  record_work_time(batch, finished_count, now);
 }
 
 void CallQueue::answer_current_call(ServerCall& call) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "crpc/replication/replica_status.h"
+#include "replication/service/fair_queue.h"
 #include "replication/service/method_registry.h"
 #include "replication/service/serving_state.h"
 
@@ -24,7 +25,8 @@ struct CallQueueContext {
 };
 
 /// One socket's end of the data path. It runs Prepare, writes the operations into batches for the log thread,
-/// holds their calls, and runs Respond when a batch returns. A call costs no allocation and no lock.
+/// holds their calls, and runs Respond when a batch returns. A call costs no allocation and no lock, unless
+/// the socket has used up its part of the ApplyWindow: operations then wait in a FairQueue.
 class CallQueue final : public crpc::detail::CallHolder {
  public:
   CallQueue(crpc::detail::HeldCalls& socket, const CallQueueContext& context);
@@ -44,7 +46,7 @@ class CallQueue final : public crpc::detail::CallHolder {
 
   void finish_batch() override;
   void send_answers() override;
-  Duration get_backlog() const override { return context_.serving.get_backlog(); }
+  Duration get_backlog() const override;
   void handle_connection_end(std::uint64_t connection_id, bool is_final,
                              std::uint64_t acknowledged_sequence) override;
 
@@ -72,6 +74,8 @@ class CallQueue final : public crpc::detail::CallHolder {
     CallKind kind = CallKind::kCommand;
     /// Of an opening or a resolution.
     std::uint32_t max_response_bytes = 0;
+    /// See WaitingCall.
+    TimePoint refusal_time{};
   };
   struct SocketBatch : CallBatch {
     std::size_t count_input_bytes() const { return records.size() + queries.size(); }
@@ -85,6 +89,13 @@ class CallQueue final : public crpc::detail::CallHolder {
     /// Of `records`, `queries` and the expected `results` at the submission. Their own headers are shared.
     std::array<ByteView, 3> submitted_views;
     std::size_t exchange_count = 0;
+    TimePoint submit_time;
+    /// The earliest `refusal_time` of a query.
+    TimePoint refusal_time = TimePoint::max();
+    /// Its part of `charged_time_`.
+    Duration charged_time{};
+    /// Set if it is a FairQueue::Turn.
+    std::optional<std::uint64_t> turn_connection_id;
   };
   /// What a connection's open call has returned.
   struct Binding {
@@ -113,6 +124,23 @@ class CallQueue final : public crpc::detail::CallHolder {
   SocketBatch& get_open_batch();
   /// Returns false, with `call` answered, unless Prepare has made a valid proposal.
   bool run_prepare(ServerCall& call, const ReplicatedMethod& method, Proposal& proposal) const;
+  /// Returns false, with `call` refused, if a backlog of `wait` would make it late.
+  bool check_wait(ServerCall& call, Duration wait) const;
+  /// Writes the input that `prepare` proposes into the open batch, unless that returns false. `call` has its
+  /// connection and method, and gets its kind and input. `get_acknowledged_sequence` runs only for a command.
+  template <class Prepare, class GetSequence>
+  bool write_operation(QueuedCall& call, std::uint64_t sequence, ConnectionHandle handle, Prepare prepare,
+                       GetSequence get_acknowledged_sequence);
+  /// True if further operations would only wait in the ring or the log.
+  bool is_window_full(TimePoint now) const;
+  /// Runs Prepare, and adds the operation to `waiting_calls_`.
+  void postpone_operation(ServerCall& call, const ReplicatedMethod& method);
+  /// Passes waiting calls to the log thread until the window is full.
+  void submit_waiting_calls(TimePoint now);
+  /// Writes `call` into the open batch, or refuses it.
+  void write_waiting_call(const WaitingCall& call);
+  void refuse_late_call(const WaitingCall& call);
+  void refuse_outdated_call(const WaitingCall& call);
   void submit_resolve_request(ServerCall& call, CallKind kind);
   /// For kOpen and kRelease.
   ByteBuffer encode_record_body(const ConnectionSecret& secret,
@@ -127,13 +155,18 @@ class CallQueue final : public crpc::detail::CallHolder {
   void hold_call(ServerCall& call, QueuedCall queued_call) noexcept;
   /// Withdraws the last submitted batch from the ring, if the calls of the open one fit into it.
   bool try_withdraw_batch();
+  /// Submits the open batch, which has a call. It has exactly those of `turn`, unless that is null.
+  void submit_open_batch(const FairQueue::Turn* turn);
 
-  void answer_batches();
+  void answer_batches(TimePoint now);
   /// Its client would otherwise repeat it, and so stop the next primary too.
   void refuse_hung_query(const std::byte* input);
   /// The handles of earlier periods expire, which a client of only ordinary methods would not notice.
   void retire_outdated_connections(ServingPeriod period);
-  void answer_batch(const SocketBatch& batch);
+  void answer_batch(const SocketBatch& batch, TimePoint now);
+  /// Returns a query that the log thread has not run to `waiting_calls_`.
+  void postpone_query(const SocketBatch& batch, const QueuedCall& call, TimePoint now);
+  void record_work_time(const SocketBatch& batch, std::size_t finished_count, TimePoint now);
   void answer_current_call(ServerCall& call);
   void bind_connection(ServerCall& call);
 
@@ -146,6 +179,12 @@ class CallQueue final : public crpc::detail::CallHolder {
   std::unique_ptr<SocketBatch> open_batch_;
   std::deque<std::unique_ptr<SocketBatch>> submitted_batches_;
   Run run_;
+  FairQueue waiting_calls_{context_.serving.get_queue_totals()};
+  /// The time that the log thread may need for `submitted_batches_`.
+  Duration charged_time_{};
+  /// The window is checked, and the clock read, only until the open batch has an operation.
+  bool has_open_operation_ = false;
+  TimePoint open_time_;
   const ReplicatedMethod* last_query_method_ = nullptr;
 
   std::unordered_map<std::uint64_t, Binding> bindings_;
@@ -153,6 +192,8 @@ class CallQueue final : public crpc::detail::CallHolder {
   std::optional<std::uint64_t> cached_connection_id_;
   Binding cached_binding_;
   std::uint64_t acknowledgement_round_ = 0;
+  /// That of the latest send_answers.
+  ServingPeriod answered_period_ = kNotServing;
   /// That of the latest retire_outdated_connections.
   ServingPeriod checked_period_ = kNotServing;
 

@@ -1,5 +1,6 @@
 #include "replication/service/command_pipeline.h"
 
+#include "endpoint/event_loop.h"
 #include "util/assert.h"
 
 namespace crpc::replication::detail {
@@ -34,6 +35,17 @@ constexpr Duration kMaxLocalBacklog = std::chrono::milliseconds(20);
 
 }  // namespace
 
+CommandPipeline::CommandPipeline(Endpoint& endpoint, Consensus& consensus, ReplicatedState& state,
+                                 ChecksumHistory& checksums, ServingState& serving,
+                                 crpc::detail::AnswerSignal& gather_signal, ReplicaStatistics& statistics)
+    : clock_(*crpc::detail::EventLoop::get_loop(endpoint).get_context().clock),
+      consensus_(consensus),
+      state_(state),
+      checksums_(checksums),
+      serving_(serving),
+      gather_signal_(gather_signal),
+      statistics_(statistics) {}
+
 void CommandPipeline::submit_records(ByteBuffer records, BatchCallback callback) {
   LocalBatch& batch = local_batches_.emplace_back();
   batch.records = std::move(records);
@@ -61,7 +73,8 @@ void CommandPipeline::stop_serving() {
   serving_.set_period(kNotServing);
   serving_.set_backlog({});
   groups_.clear();
-  call_count_ = record_bytes_ = large_command_bytes_ = 0;
+  expected_time_ = {};
+  record_bytes_ = large_command_bytes_ = 0;
   abandon_batches(BatchOutcome::kUndecided);
 }
 
@@ -78,13 +91,15 @@ bool CommandPipeline::has_large_command_load() const {
 }
 
 void CommandPipeline::publish_backlog(TimePoint now) {
-  std::size_t call_count = call_count_;
+  Duration backlog = expected_time_;
   // Otherwise the rings hold only the calls of one interval, and reading each would miss the cache.
   if (gather_signal_.is_raised() && (was_group_full_ || !consensus_.can_append())) {
-    for (const BatchRing* ring : rings_) call_count += ring->count_waiting_calls();
+    for (const BatchRing* ring : rings_) backlog += ring->get_waiting_time();
   }
   serving_.set_full_batch_call_count(speed_.get_full_call_count());
-  serving_.set_backlog(std::max(speed_.estimate_time(call_count), estimate_send_time(now)));
+  serving_.set_backlog(std::max(backlog, estimate_send_time(now)));
+  window_.advance_time(now);
+  serving_.set_window(window_.get_window());
 }
 
 // The oldest group shows how long its queue has taken. A longer queue does not raise the estimate, because it
@@ -125,6 +140,7 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
       size.record_bytes += taken_batches_.back().batch->records.size();
       ++size.call_count;
       ++size.exchange_count;
+      size.expected_time += speed_.estimate_time(1);
     }
   };
   are_local_batches_first_ = !are_local_batches_first_;
@@ -148,6 +164,7 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
       size.record_bytes += slot->record_bytes;
       size.call_count += slot->call_count;
       size.exchange_count += slot->exchange_count;
+      size.expected_time += slot->expected_time;
       crpc::detail::prefetch_for_read(slot->batch, 1);
       crpc::detail::prefetch_for_write(&slot->batch->results, 1);
     }
@@ -160,7 +177,7 @@ void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   request_acknowledgements(now);
   if (now < get_gather_time()) return;
   const std::size_t first_index = taken_batches_.size();
-  const auto [record_bytes, call_count, exchange_count, is_full] = take_batches();
+  const auto [record_bytes, call_count, exchange_count, expected_time, is_full] = take_batches();
   const std::size_t batch_count = taken_batches_.size() - first_index;
   if (batch_count == 0) return;
   was_group_full_ = is_full;
@@ -172,12 +189,13 @@ void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
     for (const ByteBuffer* bytes : {&taken->batch->records, &taken->batch->queries})
       crpc::detail::prefetch_for_read(bytes->data(), std::min(bytes->size(), kMaxPrefetchedBytes));
   }
-  call_count_ += call_count;
+  expected_time_ += expected_time;
   record_bytes_ += record_bytes;
   large_command_bytes_ = std::min(large_command_bytes_ + record_bytes, 2 * kLargeCommandLoadBytes);
   large_command_bytes_ -= std::min(large_command_bytes_, call_count * kLargeCommandBytes);
   Group& group = groups_.emplace_back(Group{.batch_count = batch_count,
                                             .call_count = call_count,
+                                            .expected_time = expected_time,
                                             .gather_time = now,
                                             .wall_time = wall_time,
                                             .record_bytes = record_bytes,
@@ -236,15 +254,17 @@ bool CommandPipeline::apply_entries(TimePoint now) {
   for (time_ = now; time_ < now + kMaxApplyTime;) {
     // Later entries wait behind queries, whose barrier the same acknowledgements confirm.
     if (!groups_.empty() && groups_.front().index == 0) {
-      if (!are_queries_confirmed()) return false;
+      if (!are_queries_confirmed()) break;
       finish_group({});
     } else if (const std::optional<CommittedEntry> committed = consensus_.take_committed_entry()) {
       if (!committed->entry.payload.bytes.empty()) apply_entry(*committed);
     } else {
-      return false;
+      break;
     }
   }
-  return true;
+  if (time_ >= now + kMaxApplyTime) return true;
+  has_waited_ = !groups_.empty();
+  return false;
 }
 
 void CommandPipeline::apply_entry(const CommittedEntry& committed) {
@@ -257,7 +277,9 @@ void CommandPipeline::apply_entry(const CommittedEntry& committed) {
     const std::uint64_t previous_count = statistics_.commands_applied;
     state_.apply_records_without_results(records, results_);
     results_.clear(kMaxRetainedResultBytes);
-    record_speed(std::max<std::size_t>(statistics_.commands_applied - previous_count, 1));
+    const TimePoint start_time = std::exchange(time_, clock_.get_time());
+    speed_.record_group(std::max<std::size_t>(statistics_.commands_applied - previous_count, 1),
+                        time_ - start_time);
   }
   checksums_.record_entry(committed.index, previous_time, state_);
 }
@@ -271,6 +293,8 @@ void CommandPipeline::prefetch_batch(const TakenBatch& taken) const {
 void CommandPipeline::finish_group(ByteView records) {
   Group& group = groups_.front();
   const bool is_time_outdated = group.wall_time > std::max(query_time_, state_.get_time()) + kMaxQueryTimeLag;
+  const TimePoint start_time = time_;
+  if (std::exchange(has_waited_, false)) window_.record_wait(start_time - group.gather_time);
   FieldReader fields(records);
   prefetch_batch(taken_batches_.front());
   while (group.batch_count > 0) {
@@ -279,9 +303,13 @@ void CommandPipeline::finish_group(ByteView records) {
     CallBatch& batch = *taken_batches_.front().batch;
     state_.apply_records(fields.read_bytes(batch.records.size()), results_);
     batch.query_offset = results_.size();
-    batch.stage_times = {group.gather_time, time_};
-    if (state_.run_queries(batch.queries.get_view(), query_time_, results_, serving_.get_latest_query()) &&
-        is_time_outdated) [[unlikely]] {
+    batch.stage_times = {group.gather_time, start_time};
+    const QueryLimits limits{clock_, batch.query_deadline, time_ + kMaxUnexpectedWait};
+    const bool was_time_read = state_.run_queries(batch.queries.get_view(), query_time_, limits, results_,
+                                                  serving_.get_latest_query());
+    const TimePoint batch_start_time = std::exchange(time_, clock_.get_time());
+    batch.work_time = time_ - batch_start_time;
+    if (was_time_read && is_time_outdated) [[unlikely]] {
       results_.clear(kMaxRetainedResultBytes);
       if (BatchRing* ring = taken_batches_.front().ring) ring->return_batches();
       return wait_for_logged_time();
@@ -293,15 +321,10 @@ void CommandPipeline::finish_group(ByteView records) {
     group.batch_count = remaining_count;
     finish_oldest_batch(BatchOutcome::kApplied, remaining_count);
   }
-  call_count_ -= group.call_count;
+  expected_time_ -= group.expected_time;
   record_bytes_ -= group.record_bytes;
-  record_speed(group.call_count);
+  speed_.record_group(group.call_count, time_ - start_time);
   groups_.pop_front();
-}
-
-void CommandPipeline::record_speed(std::size_t call_count) {
-  const TimePoint start_time = std::exchange(time_, clock_.get_time());
-  speed_.record_group(call_count, time_ - start_time);
 }
 
 void CommandPipeline::abandon_batches(BatchOutcome outcome) {

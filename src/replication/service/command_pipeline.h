@@ -21,16 +21,9 @@ class CommandPipeline {
   using BatchCallback = std::function<void(const CallBatch&)>;
 
   /// The arguments outlive this object.
-  CommandPipeline(const Endpoint& clock, Consensus& consensus, ReplicatedState& state,
+  CommandPipeline(Endpoint& endpoint, Consensus& consensus, ReplicatedState& state,
                   ChecksumHistory& checksums, ServingState& serving,
-                  crpc::detail::AnswerSignal& gather_signal, ReplicaStatistics& statistics)
-      : clock_(clock),
-        consensus_(consensus),
-        state_(state),
-        checksums_(checksums),
-        serving_(serving),
-        gather_signal_(gather_signal),
-        statistics_(statistics) {}
+                  crpc::detail::AnswerSignal& gather_signal, ReplicaStatistics& statistics);
 
   void add_ring(BatchRing& ring) { rings_.push_back(&ring); }
   /// Queues records of the replica itself. `callback` may be empty.
@@ -73,6 +66,7 @@ class CommandPipeline {
   struct Group {
     std::size_t batch_count = 0;
     std::size_t call_count = 0;
+    Duration expected_time{};
     LogIndex index = 0;
     BarrierId barrier = 0;
     /// Nonzero if its queries also wait for the commit of a later entry, whose time is `wall_time`.
@@ -88,6 +82,7 @@ class CommandPipeline {
     std::size_t record_bytes = 0;
     std::size_t call_count = 0;
     std::size_t exchange_count = 0;
+    Duration expected_time{};
     /// Further batches are waiting.
     bool is_full = false;
   };
@@ -109,12 +104,11 @@ class CommandPipeline {
   void prefetch_batch(const TakenBatch& taken) const;
   /// `records` are those of the oldest group's entry. The group stays if it has to wait_for_logged_time.
   void finish_group(ByteView records);
-  void record_speed(std::size_t call_count);
   void abandon_batches(BatchOutcome outcome);
   /// Wakes its socket unless the next taken batch is of the same ring and also among `remaining_count`.
   void finish_oldest_batch(BatchOutcome outcome, std::size_t remaining_count);
 
-  const Endpoint& clock_;
+  const crpc::detail::Clock& clock_;
   Consensus& consensus_;
   ReplicatedState& state_;
   ChecksumHistory& checksums_;
@@ -134,7 +128,7 @@ class CommandPipeline {
   std::deque<TakenBatch> taken_batches_;
   std::deque<Group> groups_;
   /// Of `groups_`.
-  std::size_t call_count_ = 0;
+  Duration expected_time_{};
   std::size_t record_bytes_ = 0;
   /// When the next group is due, while another is in flight and otherwise.
   TimePoint busy_gather_time_;
@@ -152,6 +146,9 @@ class CommandPipeline {
   bool do_queries_read_time_ = false;
   TimePoint acknowledgement_time_;
   ApplySpeed speed_;
+  ApplyWindow window_;
+  /// apply_entries has found the oldest group unconfirmed.
+  bool has_waited_ = false;
   /// The last reading of the clock in apply_entries.
   TimePoint time_;
   /// The state machine writes here, where no store misses the cache.

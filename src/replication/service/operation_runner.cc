@@ -126,14 +126,19 @@ AppliedRun OperationRunner::apply_commands(ByteView operations, const RunRules& 
   return run;
 }
 
-bool OperationRunner::run_queries(ByteView operations, LogTime time, ByteBuffer& results,
-                                  std::atomic<const std::byte*>& latest_input) {
+bool OperationRunner::run_queries(ByteView operations, LogTime time, const QueryLimits& limits,
+                                  ByteBuffer& results, std::atomic<const std::byte*>& latest_input) {
   operation_.output_ = &results;
   operation_.time_ = time;
   operation_.max_result_bytes_ = ResultHeader::kMaxPayloadBytes;
   operation_.was_time_read_ = false;
   std::uint64_t query_count = 0;
+  const std::size_t max_size = results.size() + QueryLimits::kMaxResultBytes;
+  TimePoint deadline = limits.deadline;
   for (OperationReader reader(operations); reader.read_operation(); ++query_count) {
+    if (results.size() > max_size || limits.clock.get_coarse_time() >= deadline) [[unlikely]]
+      break;
+    deadline = std::min(deadline, limits.yield_time);
     latest_input.store(reader.input.data(), std::memory_order_relaxed);
     run_operation<false>(reader);
   }

@@ -3,6 +3,7 @@
 #include "crpc/replication/replica_status.h"
 #include "replication/service/checksum.h"
 #include "replication/service/method_registry.h"
+#include "util/clock.h"
 
 namespace crpc::replication::detail {
 
@@ -39,6 +40,17 @@ struct AppliedRun {
   bool has_failure = false;
 };
 
+/// When a run of queries ends early. The remaining ones get no result.
+struct QueryLimits {
+  /// The results of the earlier queries have at most this many bytes.
+  static constexpr std::size_t kMaxResultBytes = std::size_t{256} << 10;
+
+  const crpc::detail::Clock& clock;
+  /// No query starts from then on, and only the first does from `yield_time` on.
+  TimePoint deadline = TimePoint::max();
+  TimePoint yield_time = TimePoint::max();
+};
+
 /// The only code that calls a StateMachine's operations. It appends one result per operation, and turns an
 /// exception into a result, except for std::bad_alloc of a command.
 class OperationRunner {
@@ -50,7 +62,7 @@ class OperationRunner {
   AppliedRun apply_commands(ByteView operations, const RunRules& rules, ByteBuffer& results,
                             ResultChecksum& checksum);
   /// Returns true if one of them has read `time`.
-  bool run_queries(ByteView operations, LogTime time, ByteBuffer& results,
+  bool run_queries(ByteView operations, LogTime time, const QueryLimits& limits, ByteBuffer& results,
                    std::atomic<const std::byte*>& latest_input);
   void prefetch_operations(ByteView operations) const;
 

@@ -81,11 +81,11 @@ void ReplicatedState::apply_records_without_results(ByteView records, ByteBuffer
   }
 }
 
-bool ReplicatedState::run_queries(ByteView operations, LogTime time, ByteBuffer& results,
-                                  std::atomic<const std::byte*>& latest_input) {
+bool ReplicatedState::run_queries(ByteView operations, LogTime time, const QueryLimits& limits,
+                                  ByteBuffer& results, std::atomic<const std::byte*>& latest_input) {
   const std::size_t offset = results.size();
   try {
-    return runner_.run_queries(operations, std::max(time, time_), results, latest_input);
+    return runner_.run_queries(operations, std::max(time, time_), limits, results, latest_input);
   } catch (const std::bad_alloc&) {  // Earlier results have left no memory for a header or an error message.
     latest_input.store(nullptr, std::memory_order_relaxed);
     results.truncate(offset);

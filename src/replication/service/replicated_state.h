@@ -36,7 +36,7 @@ class ReplicatedState {
   /// The same for results that nobody reads. `scratch` holds only some of them at a time.
   void apply_records_without_results(ByteView records, ByteBuffer& scratch);
   /// Returns true if one of them has read its time, which is the later of `time` and get_time().
-  bool run_queries(ByteView operations, LogTime time, ByteBuffer& results,
+  bool run_queries(ByteView operations, LogTime time, const QueryLimits& limits, ByteBuffer& results,
                    std::atomic<const std::byte*>& latest_input);
   void prefetch_queries(ByteView operations) const { runner_.prefetch_operations(operations); }
 

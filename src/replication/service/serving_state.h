@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "replication/service/apply_speed.h"
 #include "replication/service/call_batch.h"
+#include "replication/service/fair_queue.h"
 #include "replication/service/work_monitor.h"
 #include "replication/wire/client_methods.h"
 
@@ -48,6 +50,14 @@ class ServingState {
     if (backlog < std::chrono::microseconds(500)) backlog = Duration::zero();
     if (backlog != get_backlog()) backlog_.store(backlog, std::memory_order_relaxed);
   }
+
+  /// See ApplyWindow.
+  Duration get_window() const { return window_.load(std::memory_order_relaxed); }
+  void set_window(Duration window) {
+    if (std::chrono::abs(window - get_window()) > window / 4)
+      window_.store(window, std::memory_order_relaxed);
+  }
+  FairQueueTotals& get_queue_totals() { return queue_totals_; }
 
   /// The most calls that a batch should have, because the log thread does nothing else while it applies one.
   std::size_t get_full_batch_call_count() const {
@@ -124,15 +134,15 @@ class ServingState {
   }
 
  private:
-  static constexpr std::size_t kMaxBatchCallCount = 64;
-
   alignas(64) std::atomic<ServingPeriod> period_{kNotServing};
   std::atomic<Duration> backlog_{};
+  std::atomic<Duration> window_{ApplyWindow::kMinWindow};
   std::atomic<std::size_t> full_batch_call_count_{kMaxBatchCallCount};
   std::atomic<std::uint64_t> round_{1};
   std::atomic<std::uint64_t> acknowledgement_round_{0};
   std::atomic<const std::byte*> hung_query_{nullptr};
   WorkMonitor work_;
+  FairQueueTotals queue_totals_;
   std::vector<std::shared_ptr<crpc::detail::AnswerSignal>> signals_;
   alignas(64) std::atomic<std::uint64_t> active_connection_count_{0};
   mutable std::mutex mutex_;

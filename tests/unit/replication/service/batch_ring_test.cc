@@ -22,18 +22,18 @@ TEST(BatchRingTest, OnlyTheLastBatchCanBeWithdrawnAndOnlyUntilItIsAcquired) {
   CallBatch first;
   CallBatch second;
   EXPECT_FALSE(ring->try_withdraw_batch());
-  ring->submit_batch(first, 2, 1);
-  ring->submit_batch(second, 3, 1);
+  ring->submit_batch(first, 2, 1, Duration(20));
+  ring->submit_batch(second, 3, 1, Duration(30));
   ASSERT_TRUE(ring->try_withdraw_batch());
   EXPECT_FALSE(ring->try_withdraw_batch());
-  EXPECT_EQ(ring->count_waiting_calls(), 2);
+  EXPECT_EQ(ring->get_waiting_time(), Duration(20));
 
   ring->acquire_slots();
   ASSERT_EQ(ring->peek_slot()->batch, &first);
   ring->take_slot();
   EXPECT_EQ(ring->peek_slot(), nullptr);
 
-  ring->submit_batch(second, 7, 2);
+  ring->submit_batch(second, 7, 2, Duration(70));
   ring->acquire_slots();
   EXPECT_FALSE(ring->try_withdraw_batch());
   EXPECT_EQ(ring->peek_slot()->call_count, 7);
@@ -48,7 +48,7 @@ TEST(BatchRingTest, TheLogThreadTakesEachCallOnceAndInOrderWhileBatchesAreExtend
     for (std::uint32_t sequence = 0; sequence < kCallCount; ++sequence) {
       CallBatch& batch = ring->try_withdraw_batch() ? batches.back() : batches.emplace_back();
       batch.records.append_value(sequence);
-      ring->submit_batch(batch, batch.records.size() / sizeof(sequence), 1);
+      ring->submit_batch(batch, batch.records.size() / sizeof(sequence), 1, {});
       if (sequence % 4 == 0) std::this_thread::yield();
     }
   });

@@ -46,5 +46,110 @@ TEST_F(BusyLogThreadTest, ColdBurstOfSlowSubmittedCommandsSucceeds) {
   EXPECT_EQ(success_count, kCommandCount);
 }
 
+// See journal/bugs/expired-queries-block-the-shard.md.
+TEST_F(BusyLogThreadTest, QueriesDoNotRunAfterTheirDeadline) {
+  start_shard();
+  std::vector<Session> sessions(20);
+  for (Session& each : sessions) each = open_client_session();
+  const auto counts = std::make_shared<CallCounts>();
+  for (std::size_t index = 0; index < 200; ++index)
+    start_operation(sessions[index % sessions.size()], kListMethod, 20ms, counts);
+  simulation.run_for(5s);
+  const std::uint64_t query_count = get_replica(0).get_statistics().queries_run;
+  ASSERT_GT(query_count, 0);
+  ASSERT_EQ(get_replica(1).get_status().epoch, 1);
+  RecordProperty("query_count", static_cast<int>(query_count));
+  // Only 50 queries can start within the default timeout of 1 s.
+  EXPECT_LE(query_count, 100);
+}
+
+TEST_F(BusyLogThreadTest, OverloadWithCheapAndSlowOperationsIsRefusedEarly) {
+  start_shard();
+  std::vector<Session> sessions(10);
+  for (Session& each : sessions) each = open_client_session();
+  for (int count = 0; count < 10; ++count) ASSERT_EQ(call_method(session, kListMethod, "10000"), "");
+  // The log thread can run 400 of the 1,200 queries.
+  const auto count_unknown_queries = [&](bool has_commands) {
+    const auto query_counts = std::make_shared<CallCounts>();
+    const auto command_counts = std::make_shared<CallCounts>();
+    for (std::size_t index = 0; index < 12'000; ++index) {
+      if (index % 10 == 0) start_operation(sessions[index / 10 % 10], kListMethod, 10ms, query_counts);
+      if (has_commands) start_operation(session, kAppendMethod, 0us, command_counts);
+      simulation.run_for(333us);
+    }
+    simulation.run_for(1s);
+    return query_counts->unknown_count;
+  };
+  ASSERT_EQ(count_unknown_queries(false), 0);
+  const int unknown_count = count_unknown_queries(true);
+  ASSERT_EQ(get_replica(1).get_status().epoch, 1);
+  RecordProperty("unknown_count", unknown_count);
+  EXPECT_LE(unknown_count, 12);
+}
+
+// See journal/bugs/large-results-cause-takeovers.md.
+TEST_F(BusyLogThreadTest, BurstOfLargeQueryResultsCausesNoTakeover) {
+  constexpr MethodId kLargeQueryMethod = 3;
+  constexpr int kQueryCount = 48;
+  // Virtual time has no cost for memory. This is the measured time to fill 4 MiB of new pages; the results
+  // are smaller to keep the test fast.
+  constexpr Duration kCopyTime = 4ms;
+  configure_replica = [&](ListReplica& application) {
+    application.machine.command_hook = [](Operation&) { return true; };
+    application.machine.query_hook = [&](Operation& query) {
+      consume_log_thread_time(kCopyTime);
+      std::ranges::fill(query.allocate_result(512 << 10), std::byte{1});
+      return true;
+    };
+    const auto copy_result = [&](ByteView, ByteView result, Responder& responder) {
+      for (std::size_t index = 0; index < kReplicaCount; ++index) {
+        if (Endpoint::get_current() == &get_node(index).get_endpoint(0))
+          get_node(index).consume_cpu_time(kCopyTime, 0);
+      }
+      responder.respond(result);
+    };
+    application.replica.register_query(kLargeQueryMethod, {.respond = copy_result});
+  };
+  start_shard();
+  std::vector<Session> sessions(4);
+  for (Session& each : sessions) each = open_client_session();
+  for (int index = 0; index < kQueryCount; ++index)
+    ASSERT_TRUE(session.call_blocking(kLargeQueryMethod, ByteView()).is_ok());
+  // Cheap commands allow large groups again.
+  for (int index = 0; index < 100; ++index) ASSERT_EQ(append_item("0"), "");
+  ASSERT_EQ(get_replica(1).get_status().epoch, 1);
+
+  const auto counts = std::make_shared<CallCounts>();
+  for (std::size_t index = 0; index < kQueryCount; ++index)
+    start_operation(sessions[index % sessions.size()], kLargeQueryMethod, 0us, counts);
+  simulation.run_for(1s);
+  const std::uint64_t epoch = get_replica(1).get_status().epoch;
+  RecordProperty("epoch", static_cast<int>(epoch));
+  EXPECT_EQ(epoch, 1);
+}
+
+// See journal/bugs/one-batch-client-starves-the-shard.md.
+TEST_F(BusyLogThreadTest, ClientWithALongTimeoutDoesNotStarveAnother) {
+  start_shard();
+  const Session batch_session = open_client_session();
+  const auto batch_counts = std::make_shared<CallCounts>();
+  const auto count_successful_calls = [&](int added_loop_count) {
+    for (int index = 0; index < added_loop_count; ++index) start_command_loop(batch_session, batch_counts);
+    simulation.run_for(3s);
+    const auto counts = std::make_shared<CallCounts>();
+    for (int index = 0; index < 100; ++index) {
+      start_operation(session, kAppendMethod, 500us, counts);
+      simulation.run_for(5ms);
+    }
+    simulation.run_for(1s);
+    return counts->success_count;
+  };
+  ASSERT_EQ(count_successful_calls(32), 100);
+  const int success_count = count_successful_calls(2000);
+  ASSERT_EQ(batch_counts->failure_count, 0);
+  RecordProperty("success_count", success_count);
+  EXPECT_GT(success_count, 50);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test

@@ -10,6 +10,7 @@
 #include "replication/service/checksum.h"
 #include "replication/service/snapshot_job.h"
 #include "unit/replication/service/list_machine.h"
+#include "util/steady_clock.h"
 
 namespace crpc::replication::test {
 namespace {
@@ -386,7 +387,9 @@ TEST(QueryInputTest, FinishedQueryIsNotPublishedAsRunning) {
   const ByteBuffer body = StateHolder::encode_command({}, "input", kListMethod);
   ByteBuffer results;
   std::atomic<const std::byte*> latest_input{nullptr};
-  holder.state.run_queries(body.get_view().subspan(sizeof(detail::RunHeader)), {}, results, latest_input);
+  const crpc::detail::SteadyClock clock;
+  holder.state.run_queries(body.get_view().subspan(sizeof(detail::RunHeader)), {}, {clock}, results,
+                           latest_input);
   ASSERT_GT(results.size(), 0U);
   EXPECT_EQ(latest_input.load(), nullptr);
 }

@@ -1,0 +1,133 @@
+#include "replication/service/fair_queue.h"
+
+#include "replication/service/apply_speed.h"
+
+namespace crpc::replication::detail {
+namespace {
+
+/// A queue forms when operations are slower than expected, so it starts with a few single calls.
+constexpr Duration kInitialProbeTime = std::chrono::milliseconds(1);
+constexpr Duration kMeasurementLifetime = std::chrono::seconds(1);
+/// take_late_calls pauses for this long per call and connection, which is many times its cost.
+constexpr Duration kCheckPausePerElement = std::chrono::nanoseconds(500);
+
+}  // namespace
+
+Duration FairQueue::get_expected_time(const Connection& connection) const {
+  if (connection.call_time == Duration::zero()) return default_call_time_;
+  const bool has_previous = connection.previous_call_time != Duration::zero();
+  return std::min(connection.call_time, has_previous ? connection.previous_call_time : default_call_time_);
+}
+
+Duration FairQueue::estimate_wait(std::uint64_t connection_id) const {
+  Duration own_time = default_call_time_;
+  const std::int64_t connection_count = totals_.connection_count.load(std::memory_order_relaxed);
+  if (const auto entry = connections_.find(connection_id); entry != connections_.end())
+    own_time = entry->second.counted_time + get_expected_time(entry->second);
+  return std::min(own_time * connection_count,
+                  Duration(totals_.expected_time.load(std::memory_order_relaxed)));
+}
+
+void FairQueue::update_connection(std::uint64_t connection_id, Connection& connection) {
+  const Duration counted_time =
+      get_expected_time(connection) * static_cast<Duration::rep>(connection.calls.size());
+  totals_.expected_time += (counted_time - std::exchange(connection.counted_time, counted_time)).count();
+  const bool is_waiting = !connection.calls.empty();
+  const bool was_waiting = connection.position.has_value();
+  if (is_waiting && was_waiting && (*connection.position)->first == connection.used_time) return;
+  if (was_waiting) schedule_.erase(*connection.position);
+  connection.position.reset();
+  if (is_waiting != was_waiting) {
+    totals_.connection_count += is_waiting ? 1 : -1;
+    if (schedule_.empty()) totals_.socket_count += is_waiting ? 1 : -1;
+  }
+  if (is_waiting) connection.position = schedule_.emplace(connection.used_time, connection_id);
+}
+
+void FairQueue::add_call(WaitingCall call, TimePoint now) {
+  if (empty()) probe_time_ = kInitialProbeTime;
+  const std::uint64_t connection_id = call.connection_id;
+  Connection& connection = connections_[connection_id];
+  if (connection.calls.empty()) connection.used_time = std::max(connection.used_time, fair_time_);
+  connection.activity_time = now;
+  check_time_ = std::min({check_time_, call.refusal_time, now + kMeasurementLifetime});
+  const crpc::detail::HeldCallId id = call.id;
+  connection.calls.emplace(id, std::move(call));
+  update_connection(connection_id, connection);
+}
+
+FairQueue::Turn FairQueue::get_next_turn() const {
+  const std::uint64_t connection_id = schedule_.begin()->second;
+  const Connection& connection = connections_.at(connection_id);
+  const Duration expected_time = get_expected_time(connection);
+  const Duration charged_time =
+      connection.call_time != Duration::zero() ? connection.call_time : std::max(probe_time_, expected_time);
+  return {connection_id, std::clamp<std::size_t>(kMaxApplyTime / charged_time, 1, kMaxBatchCallCount),
+          charged_time, expected_time};
+}
+
+std::optional<WaitingCall> FairQueue::take_call(std::uint64_t connection_id) {
+  Connection& connection = connections_.at(connection_id);
+  if (connection.calls.empty()) return std::nullopt;
+  auto node = connection.calls.extract(connection.calls.begin());
+  update_connection(connection_id, connection);
+  return std::move(node.mapped());
+}
+
+void FairQueue::charge_time(std::uint64_t connection_id, Duration duration) {
+  const auto entry = connections_.find(connection_id);
+  if (entry == connections_.end()) return;
+  entry->second.used_time += duration;
+  update_connection(connection_id, entry->second);
+  if (!empty()) fair_time_ = std::max(fair_time_, schedule_.begin()->first);
+}
+
+void FairQueue::record_call_time(Duration call_time) {
+  default_call_time_ = follow_call_time(default_call_time_, call_time);
+}
+
+void FairQueue::record_turn(std::uint64_t connection_id, Duration call_time, TimePoint now) {
+  // New connections would otherwise all start at one time, and keep the others waiting.
+  fair_time_ += call_time / static_cast<Duration::rep>(schedule_.size() + 1);
+  const auto entry = connections_.find(connection_id);
+  if (entry == connections_.end()) return;
+  Connection& connection = entry->second;
+  if (connection.call_time == Duration::zero()) probe_time_ = std::max(call_time, probe_time_ / 2);
+  connection.previous_call_time = std::exchange(connection.call_time, std::max(call_time, Duration(1)));
+  connection.activity_time = now;
+  update_connection(connection_id, connection);
+}
+
+void FairQueue::forget_call_time(std::uint64_t connection_id) {
+  if (const auto entry = connections_.find(connection_id); entry != connections_.end())
+    entry->second.call_time = {};
+}
+
+std::vector<WaitingCall> FairQueue::take_calls_if(const std::function<bool(const WaitingCall&)>& predicate) {
+  std::vector<WaitingCall> calls;
+  for (auto& [connection_id, connection] : connections_) {
+    const std::size_t previous_count = calls.size();
+    for (auto entry = connection.calls.begin(); entry != connection.calls.end();) {
+      const auto current = entry++;
+      if (predicate(current->second)) calls.push_back(std::move(connection.calls.extract(current).mapped()));
+    }
+    if (calls.size() > previous_count) update_connection(connection_id, connection);
+  }
+  return calls;
+}
+
+std::vector<WaitingCall> FairQueue::take_late_calls(TimePoint now) {
+  std::erase_if(connections_, [now](const auto& entry) {
+    return entry.second.calls.empty() && now - entry.second.activity_time >= kMeasurementLifetime;
+  });
+  check_time_ = connections_.empty() ? TimePoint::max() : now + kMeasurementLifetime;
+  min_check_time_ = now + kCheckPausePerElement * static_cast<Duration::rep>(connections_.size());
+  return take_calls_if([&](const WaitingCall& call) {
+    min_check_time_ += kCheckPausePerElement;
+    if (call.refusal_time <= now) return true;
+    check_time_ = std::min(check_time_, call.refusal_time);
+    return false;
+  });
+}
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "replication/service/call_batch.h"
+#include "replication/service/method_registry.h"
+
+namespace crpc::replication::detail {
+
+/// An operation that Prepare has made, and that the log thread does not have. It can still be refused.
+struct WaitingCall {
+  crpc::detail::HeldCallId id = 0;
+  std::uint64_t connection_id = 0;
+  /// Only a command uses these two.
+  ConnectionHandle handle = kNoConnection;
+  RunHeader run{};
+  ServingPeriod period = kNotServing;
+  const ReplicatedMethod* method = nullptr;
+  bool is_query = false;
+  /// From then on the operation does not start.
+  TimePoint refusal_time;
+  ByteBuffer input;
+};
+
+/// The sums over the FairQueues of all sockets.
+struct alignas(64) FairQueueTotals {
+  /// These two count those with a waiting call.
+  std::atomic<std::int64_t> socket_count{0};
+  std::atomic<std::int64_t> connection_count{0};
+  std::atomic<Duration::rep> expected_time{0};
+};
+
+/// The calls of one socket that wait for a busy log thread. Each connection gets an equal share of that
+/// thread's time, by the measured time of its own operations (journal/fair-admission.md).
+class FairQueue {
+ public:
+  /// The calls of one connection for one batch.
+  struct Turn {
+    std::uint64_t connection_id = 0;
+    std::size_t max_call_count = 0;
+    /// Per call. The first is a high estimate, which limits what enters the log. The second is a low one,
+    /// which one slow call does not raise, because other calls are refused by it.
+    Duration charged_time{};
+    Duration expected_time{};
+  };
+
+  explicit FairQueue(FairQueueTotals& totals) : totals_(totals) {}
+
+  bool empty() const { return schedule_.empty(); }
+  /// The low estimate for a connection without a measurement.
+  Duration get_default_call_time() const { return default_call_time_; }
+  /// Returns the time of the waiting calls, on all sockets, that would precede a new one of the connection.
+  Duration estimate_wait(std::uint64_t connection_id) const;
+
+  void add_call(WaitingCall call, TimePoint now);
+  /// Selects the connection that has had the least time. Requires a waiting call.
+  Turn get_next_turn() const;
+  /// Removes the oldest call of the connection, if it has one.
+  std::optional<WaitingCall> take_call(std::uint64_t connection_id);
+  /// Counts `duration` toward the connection's share. A negative one corrects an earlier charge.
+  void charge_time(std::uint64_t connection_id, Duration duration);
+
+  /// Follows each batch. `call_time` is the mean of its operations.
+  void record_call_time(Duration call_time);
+  /// Also follows a batch that was a Turn.
+  void record_turn(std::uint64_t connection_id, Duration call_time, TimePoint now);
+  /// The connection's next operations may be much slower than its measured ones.
+  void forget_call_time(std::uint64_t connection_id);
+
+  /// Removes and returns the calls that satisfy `predicate`. It visits all calls.
+  std::vector<WaitingCall> take_calls_if(const std::function<bool(const WaitingCall&)>& predicate);
+  /// Returns when take_late_calls has work.
+  TimePoint get_next_deadline() const { return std::max(check_time_, min_check_time_); }
+  /// Also forgets the connections that have been idle.
+  std::vector<WaitingCall> take_late_calls(TimePoint now);
+
+ private:
+  /// The connections with waiting calls, by their `used_time`.
+  using Schedule = std::multimap<Duration, std::uint64_t>;
+  struct Connection {
+    std::map<crpc::detail::HeldCallId, WaitingCall> calls;
+    /// Those of its last two turns, or zero.
+    Duration call_time{};
+    Duration previous_call_time{};
+    /// On the scale of `fair_time_`.
+    Duration used_time{};
+    /// Its part of FairQueueTotals::expected_time.
+    Duration counted_time{};
+    TimePoint activity_time;
+    std::optional<Schedule::iterator> position;
+  };
+
+  Duration get_expected_time(const Connection& connection) const;
+  /// Follows each change of a connection, and updates `schedule_` and `totals_`.
+  void update_connection(std::uint64_t connection_id, Connection& connection);
+
+  FairQueueTotals& totals_;
+  std::unordered_map<std::uint64_t, Connection> connections_;
+  Schedule schedule_;
+  /// What a connection would have used if it had always had a waiting call.
+  Duration fair_time_{};
+  Duration default_call_time_ = std::chrono::microseconds(1);
+  /// The high estimate for a connection without a measurement. It follows the first turns of others.
+  Duration probe_time_{};
+  TimePoint check_time_ = TimePoint::max();
+  TimePoint min_check_time_;
+};
+
+}  // namespace crpc::replication::detail
