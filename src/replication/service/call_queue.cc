@@ -200,13 +200,13 @@ template <class Prepare, class GetSequence>
 
 // The estimates limit the work ahead of a call. The age covers what they miss: operations that have become
 // slow, a stall, or a log that accepts no entry.
-inline bool CallQueue::is_window_full(TimePoint now) const {
+inline bool CallQueue::is_window_full(TimePoint now, Duration max_unexpected_wait) const {
   if (submitted_batches_.empty()) return false;
   const Duration window = context_.serving.get_window();
   const std::int64_t socket_count =
       context_.serving.get_queue_totals().socket_count.load(std::memory_order_relaxed);
   return charged_time_ * std::max<std::int64_t>(socket_count, 1) >= window ||
-         now - submitted_batches_.front()->submit_time > window + kMaxUnexpectedWait;
+         get_oldest_age(now) > window + max_unexpected_wait;
 }
 
 void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& method) {
@@ -219,7 +219,9 @@ void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& metho
   }
   if (!has_open_operation_) {
     open_time_ = socket_.get_time();
-    if (!waiting_calls_.empty() || is_window_full(open_time_)) [[unlikely]]
+    const Duration max_wait =
+        std::min(kMaxUnexpectedWait, (call.get_deadline() - open_time_) / kRefusalMarginDivisor);
+    if (!waiting_calls_.empty() || is_window_full(open_time_, max_wait)) [[unlikely]]
       return postpone_operation(call, method);
   }
   if (!check_wait(call, context_.serving.get_backlog())) return;
@@ -260,7 +262,8 @@ void CallQueue::submit_waiting_calls(TimePoint now) {
   while (!waiting_calls_.empty() && !is_window_full(now) &&
          ring_.count_outstanding_batches() < kMaxOperationBatches) {
     const FairQueue::Turn turn = waiting_calls_.get_next_turn();
-    const TimePoint end_time = now + context_.serving.get_backlog() + turn.expected_time;
+    const TimePoint end_time =
+        now + std::max(context_.serving.get_backlog(), get_oldest_age(now)) + turn.expected_time;
     const SocketBatch& batch = get_open_batch();
     while (batch.calls.size() < turn.max_call_count && batch.count_input_bytes() < kFullBatchBytes) {
       const std::optional<WaitingCall> call = waiting_calls_.take_call(turn.connection_id);

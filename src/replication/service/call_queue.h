@@ -132,7 +132,11 @@ class CallQueue final : public crpc::detail::CallHolder {
   bool write_operation(QueuedCall& call, std::uint64_t sequence, ConnectionHandle handle, Prepare prepare,
                        GetSequence get_acknowledged_sequence);
   /// True if further operations would only wait in the ring or the log.
-  bool is_window_full(TimePoint now) const;
+  bool is_window_full(TimePoint now, Duration max_unexpected_wait = kMaxUnexpectedWait) const;
+  /// Returns the age of the oldest batch that has not returned, or zero.
+  Duration get_oldest_age(TimePoint now) const {
+    return submitted_batches_.empty() ? Duration::zero() : now - submitted_batches_.front()->submit_time;
+  }
   /// Runs Prepare, and adds the operation to `waiting_calls_`.
   void postpone_operation(ServerCall& call, const ReplicatedMethod& method);
   /// Passes waiting calls to the log thread until the window is full.

@@ -132,7 +132,8 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
   GroupSize size;
   const std::size_t full_call_count = speed_.get_full_call_count();
   const auto is_full = [&] {
-    return size.is_full = size.record_bytes >= kFullEntryBytes || size.call_count >= full_call_count;
+    return size.is_full = size.record_bytes >= kFullEntryBytes || size.call_count >= full_call_count ||
+                          size.expected_time >= kMaxApplyTime;
   };
   const auto take_local_batches = [&] {
     for (; can_take_local_batch() && !is_full(); ++taken_local_count_) {

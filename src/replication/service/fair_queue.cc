@@ -5,22 +5,26 @@
 namespace crpc::replication::detail {
 namespace {
 
-/// A queue forms when operations are slower than expected, so it starts with a few single calls.
-constexpr Duration kInitialProbeTime = std::chrono::milliseconds(1);
 constexpr Duration kMeasurementLifetime = std::chrono::seconds(1);
 /// take_late_calls pauses for this long per call and connection, which is many times its cost.
 constexpr Duration kCheckPausePerElement = std::chrono::nanoseconds(500);
 
 }  // namespace
 
+Duration FairQueue::get_charged_time(const Connection& connection) const {
+  if (connection.call_time != Duration::zero()) return connection.call_time;
+  return std::max(probes_.high_time, default_call_time_);
+}
+
 Duration FairQueue::get_expected_time(const Connection& connection) const {
-  if (connection.call_time == Duration::zero()) return default_call_time_;
-  const bool has_previous = connection.previous_call_time != Duration::zero();
-  return std::min(connection.call_time, has_previous ? connection.previous_call_time : default_call_time_);
+  const auto get_or_default = [this](Duration call_time) {
+    return call_time != Duration::zero() ? call_time : std::max(probes_.low_time, default_call_time_);
+  };
+  return std::min(get_or_default(connection.call_time), get_or_default(connection.previous_call_time));
 }
 
 Duration FairQueue::estimate_wait(std::uint64_t connection_id) const {
-  Duration own_time = default_call_time_;
+  Duration own_time = get_expected_time({});
   const std::int64_t connection_count = totals_.connection_count.load(std::memory_order_relaxed);
   if (const auto entry = connections_.find(connection_id); entry != connections_.end())
     own_time = entry->second.counted_time + get_expected_time(entry->second);
@@ -34,18 +38,19 @@ void FairQueue::update_connection(std::uint64_t connection_id, Connection& conne
   totals_.expected_time += (counted_time - std::exchange(connection.counted_time, counted_time)).count();
   const bool is_waiting = !connection.calls.empty();
   const bool was_waiting = connection.position.has_value();
-  if (is_waiting && was_waiting && (*connection.position)->first == connection.used_time) return;
+  const Duration finish_time = connection.used_time + get_charged_time(connection);
+  if (is_waiting && was_waiting && (*connection.position)->first == finish_time) return;
   if (was_waiting) schedule_.erase(*connection.position);
   connection.position.reset();
   if (is_waiting != was_waiting) {
     totals_.connection_count += is_waiting ? 1 : -1;
     if (schedule_.empty()) totals_.socket_count += is_waiting ? 1 : -1;
   }
-  if (is_waiting) connection.position = schedule_.emplace(connection.used_time, connection_id);
+  if (is_waiting) connection.position = schedule_.emplace(finish_time, connection_id);
 }
 
 void FairQueue::add_call(WaitingCall call, TimePoint now) {
-  if (empty()) probe_time_ = kInitialProbeTime;
+  if (empty()) probes_ = {};
   const std::uint64_t connection_id = call.connection_id;
   Connection& connection = connections_[connection_id];
   if (connection.calls.empty()) connection.used_time = std::max(connection.used_time, fair_time_);
@@ -59,11 +64,9 @@ void FairQueue::add_call(WaitingCall call, TimePoint now) {
 FairQueue::Turn FairQueue::get_next_turn() const {
   const std::uint64_t connection_id = schedule_.begin()->second;
   const Connection& connection = connections_.at(connection_id);
-  const Duration expected_time = get_expected_time(connection);
-  const Duration charged_time =
-      connection.call_time != Duration::zero() ? connection.call_time : std::max(probe_time_, expected_time);
+  const Duration charged_time = get_charged_time(connection);
   return {connection_id, std::clamp<std::size_t>(kMaxApplyTime / charged_time, 1, kMaxBatchCallCount),
-          charged_time, expected_time};
+          charged_time, get_expected_time(connection)};
 }
 
 std::optional<WaitingCall> FairQueue::take_call(std::uint64_t connection_id) {
@@ -79,7 +82,9 @@ void FairQueue::charge_time(std::uint64_t connection_id, Duration duration) {
   if (entry == connections_.end()) return;
   entry->second.used_time += duration;
   update_connection(connection_id, entry->second);
-  if (!empty()) fair_time_ = std::max(fair_time_, schedule_.begin()->first);
+  fair_time_ += duration / static_cast<Duration::rep>(schedule_.size() + 1);
+  // A connection that needs less than its share leaves the rest to the others.
+  if (!empty()) fair_time_ = std::max(fair_time_, connections_.at(schedule_.begin()->second).used_time);
 }
 
 void FairQueue::record_call_time(Duration call_time) {
@@ -87,12 +92,12 @@ void FairQueue::record_call_time(Duration call_time) {
 }
 
 void FairQueue::record_turn(std::uint64_t connection_id, Duration call_time, TimePoint now) {
-  // New connections would otherwise all start at one time, and keep the others waiting.
-  fair_time_ += call_time / static_cast<Duration::rep>(schedule_.size() + 1);
   const auto entry = connections_.find(connection_id);
   if (entry == connections_.end()) return;
   Connection& connection = entry->second;
-  if (connection.call_time == Duration::zero()) probe_time_ = std::max(call_time, probe_time_ / 2);
+  if (connection.call_time == Duration::zero())
+    probes_ = {std::max(call_time, probes_.high_time / 2), std::min(call_time, probes_.latest_time),
+               call_time};
   connection.previous_call_time = std::exchange(connection.call_time, std::max(call_time, Duration(1)));
   connection.activity_time = now;
   update_connection(connection_id, connection);
@@ -100,7 +105,7 @@ void FairQueue::record_turn(std::uint64_t connection_id, Duration call_time, Tim
 
 void FairQueue::forget_call_time(std::uint64_t connection_id) {
   if (const auto entry = connections_.find(connection_id); entry != connections_.end())
-    entry->second.call_time = {};
+    entry->second.call_time = entry->second.previous_call_time = {};
 }
 
 std::vector<WaitingCall> FairQueue::take_calls_if(const std::function<bool(const WaitingCall&)>& predicate) {

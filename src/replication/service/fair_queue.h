@@ -80,7 +80,7 @@ class FairQueue {
   std::vector<WaitingCall> take_late_calls(TimePoint now);
 
  private:
-  /// The connections with waiting calls, by their `used_time`.
+  /// The connections with waiting calls, by their `used_time` after the next call.
   using Schedule = std::multimap<Duration, std::uint64_t>;
   struct Connection {
     std::map<crpc::detail::HeldCallId, WaitingCall> calls;
@@ -95,6 +95,8 @@ class FairQueue {
     std::optional<Schedule::iterator> position;
   };
 
+  /// See Turn.
+  Duration get_charged_time(const Connection& connection) const;
   Duration get_expected_time(const Connection& connection) const;
   /// Follows each change of a connection, and updates `schedule_` and `totals_`.
   void update_connection(std::uint64_t connection_id, Connection& connection);
@@ -105,8 +107,14 @@ class FairQueue {
   /// What a connection would have used if it had always had a waiting call.
   Duration fair_time_{};
   Duration default_call_time_ = std::chrono::microseconds(1);
-  /// The high estimate for a connection without a measurement. It follows the first turns of others.
-  Duration probe_time_{};
+  /// The estimates for a connection without a measurement follow the first turns of others, since the queue
+  /// was last empty.
+  struct Probes {
+    /// A queue forms when operations are slower than expected, so it starts with a few single calls.
+    Duration high_time = std::chrono::milliseconds(1);
+    Duration low_time{};
+    Duration latest_time{};
+  } probes_;
   TimePoint check_time_ = TimePoint::max();
   TimePoint min_check_time_;
 };
