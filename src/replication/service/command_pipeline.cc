@@ -176,11 +176,18 @@ CommandPipeline::GroupSize CommandPipeline::take_batches() {
 
 void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   request_acknowledgements(now);
-  if (now < get_gather_time()) return;
+  // After a long operation one group would not replace the applied work, and the log would run empty.
+  const Duration min_expected_time = expected_time_ + (time_ - now) - 2 * kMaxApplyTime;
+  while (now >= get_gather_time()) {
+    if (!gather_group(now, wall_time) || expected_time_ >= min_expected_time) return;
+  }
+}
+
+bool CommandPipeline::gather_group(TimePoint now, LogTime wall_time) {
   const std::size_t first_index = taken_batches_.size();
   const auto [record_bytes, call_count, exchange_count, expected_time, is_full] = take_batches();
   const std::size_t batch_count = taken_batches_.size() - first_index;
-  if (batch_count == 0) return;
+  if (batch_count == 0) return false;
   was_group_full_ = is_full;
   busy_gather_time_ = is_full ? now : now + kGatherInterval;
   idle_gather_time_ = std::min(
@@ -204,11 +211,13 @@ void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   if (record_bytes == 0 && (!do_queries_read_time_ || wall_time <= appended_time_ + kMaxQueryTimeLag)) {
     group.barrier = consensus_.start_barrier();
   } else {
-    group.index = append_entry(wall_time, batch_count, record_bytes);
+    group.index = append_entry(wall_time, batch_count, record_bytes, call_count);
   }
+  return is_full;
 }
 
-LogIndex CommandPipeline::append_entry(LogTime wall_time, std::size_t batch_count, std::size_t record_bytes) {
+LogIndex CommandPipeline::append_entry(LogTime wall_time, std::size_t batch_count, std::size_t record_bytes,
+                                       std::size_t call_count) {
   Buffer entry(kEntryHeaderBytes + sizeof(EntryHeader) + record_bytes);
   store_value(entry.data() + kEntryHeaderBytes,
               EntryHeader{std::max(entry_version_, state_.get_entry_version()),
@@ -220,7 +229,7 @@ LogIndex CommandPipeline::append_entry(LogTime wall_time, std::size_t batch_coun
     output = std::copy_n(records.data(), records.size(), output);
   }
   appended_time_ = std::max(wall_time, state_.get_time());
-  return consensus_.append_entry(std::move(entry));
+  return consensus_.append_entry(std::move(entry), call_count);
 }
 
 // Version 1 would store each acknowledgement as a run.
@@ -248,7 +257,7 @@ void CommandPipeline::wait_for_logged_time() {
   Group& group = groups_.front();
   const auto next = std::ranges::find_if(groups_, [](const Group& other) { return other.index != 0; });
   if (next != groups_.end()) group.wall_time = next->wall_time;
-  group.time_index = next != groups_.end() ? next->index : append_entry(group.wall_time, 0, 0);
+  group.time_index = next != groups_.end() ? next->index : append_entry(group.wall_time, 0, 0, 1);
 }
 
 bool CommandPipeline::apply_entries(TimePoint now) {

@@ -93,8 +93,11 @@ class CommandPipeline {
   Duration estimate_send_time(TimePoint now) const;
   /// Moves waiting batches to `taken_batches_` until they fill an entry.
   GroupSize take_batches();
+  /// Returns true if further batches are waiting.
+  bool gather_group(TimePoint now, LogTime wall_time);
   /// Appends the records of the last `batch_count` taken batches.
-  LogIndex append_entry(LogTime wall_time, std::size_t batch_count, std::size_t record_bytes);
+  LogIndex append_entry(LogTime wall_time, std::size_t batch_count, std::size_t record_bytes,
+                        std::size_t call_count);
   void request_acknowledgements(TimePoint now);
   void apply_entry(const CommittedEntry& committed);
   /// Returns true if the queries of the oldest group, which has no entry, may run.
