@@ -132,10 +132,10 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [After a power loss, a marker had another directory's inode](stale-marker-after-power-loss.md)
 - [A burst of `submit_command` starves the clients](submit-burst-starves-clients.md)
 - [The commands of `submit_command` wait in memory without a limit (open)](submitted-commands-have-no-limit.md)
-- [A shard admits more slow operations than it can run in time (open)](expired-queries-block-the-shard.md)
-- [One session with a long timeout makes a shard refuse all other calls (open)](one-batch-client-starves-the-shard.md)
+- [A shard admits more slow operations than it can run in time](expired-queries-block-the-shard.md)
+- [One session with a long timeout makes a shard refuse all other calls](one-batch-client-starves-the-shard.md)
 - [A long command resets every client connection of the shard](long-command-resets-all-connections.md)
-- [A burst of large query results deposes a healthy primary (open)](large-results-cause-takeovers.md)
+- [A burst of large query results deposes a healthy primary](large-results-cause-takeovers.md)
 
 ## Congestion, overload and loss
 

@@ -1,0 +1,59 @@
+# Fair admission to the log thread
+
+**The problem.** A socket passed each call to the log thread at once, unless the number of unapplied calls times one cost per call exceeded a quarter of the call's time. Three bugs followed from that:
+[slow operations after cheap ones](bugs/expired-queries-block-the-shard.md), [a batch client that starves the others](bugs/one-batch-client-starves-the-shard.md) and [large results](bugs/large-results-cause-takeovers.md).
+The queue was one FIFO, its length was a guess, and nothing in it could be refused.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Refuse by the age of the oldest unapplied batch | Not built. The age reaches the limit when the queue is already several times as long. It also includes a slow commit or a stall, which would refuse calls that succeed today. |
+| A cost per method | Not built. One method's operations differ by their input, and the first burst has no history. |
+| Refuse the connection with the largest share | Not built. The batch client's calls fit their timeout, and must not fail. |
+| Add no slots for calls that wait for the log thread | Not built. It needs a new message, and helps neither with released clients nor with a fixed `slot_count`. |
+| **A short window in the log, and a fair queue before it** | Chosen. No message or format changes. |
+
+## The design
+
+- **The window** (`ApplyWindow`) is 4 ms of work plus twice the commit latency. The log thread samples that latency only when it has had to wait for a commit, so its own queue does not raise it.
+- **A socket is full** if its batches are expected to take its part of the window, or if the oldest of them is 20 ms older than the window. The age covers wrong estimates, stalls, and a log that takes no entry. Until then nothing differs from before.
+- **Further operations wait in the socket** (`FairQueue`), after Prepare. They leave by weighted fair queueing over connections. The log thread times each batch, and a batch from the queue has one connection, so each connection is charged its own time.
+- **A waiting call is refused** on arrival if its fair share of the queue would take a quarter of its time, and otherwise when an eighth of its time remains.
+- **The log thread returns queries that it has not run:** at that same time, after 256 KiB of results or 20 ms in one batch, and if they bypassed the queue and have waited for longer than expected. They enter the queue. A command in the log is always applied.
+
+## What went wrong on the way
+
+| First version | Effect | Change |
+|---|---|---|
+| Connections in order of their used time | 500 connections with slow commands all started at the same time, ahead of the cheap ones, which lost half of their calls | Order by the time after the next call |
+| Groups ended only by call count and bytes | A group had several slow commands, which lengthened the commit and so the window. Cheap calls took 144 ms | A group also ends at 500 us of expected time: 55 ms |
+| One group was gathered per turn | The log ran empty behind commands of 10 ms, and the goodput was 81% | A long turn gathers as much as it has applied: 100%, and 25 ms |
+| The age limit was 20 ms for all calls | At the start of an overload with timeouts of 20 ms, 867 calls ended as `unknown`, against 86 before | At most an eighth of the call's time: 123 to 144 |
+
+## Results
+
+Virtual time, one run of 3 s each, before and after. The last 2 s count, except for `unknown`. The timeout is 1 s. *Cheap* is a further 5,000 trivial calls/s from four connections.
+
+| Load | Endpoint threads | Goodput, of the capacity | Cheap calls/s | Calls `unknown` |
+|---|---|---|---|---|
+| Commands of 30 ms at 3 times the capacity | 1 | 0%, 99% | | 241, 0 |
+| Queries of 30 ms at 3 times | 8 | 21%, 99% | | 223, 4 |
+| Queries of 10 ms at 3 times, and cheap | 1 | 70%, 100% | 1,140, 4,984 | 1,415, 0 |
+| The same | 8 | 48%, 100% | 74, 4,564 | 3,618, 4 |
+| Commands of 10 ms at 3 times, and cheap | 1 | 38%, 100% | 618, 4,976 | 2,364, 0 |
+| The same at 10 times, from 500 connections | 4 | 19%, 98% | 12, 5,143 | 1,719, 102 |
+| Queries of 10 ms with a timeout of 10 s at 3 times, and cheap | 4 | 100%, 100% | 20, 4,970 | 2,001, 0 |
+| Commands of 20 us at twice the capacity, commits of 15 ms | 4 | 100%, 100% | | 0, 0 |
+
+## Cost
+
+- The log thread reads the clock once per batch, and the cycle counter once per query.
+- A waiting call costs two allocations and a second copy of its input.
+- Long operations below the capacity raise the tail, because calls leave the queue in steps. With commands of 30 ms at 70%, the p99 went from 164 to 256 ms. Beside commands of 10 ms at 56%, that of cheap calls went from 51 to 72 ms.
+
+## Limits
+
+- A first burst of slow *commands* after cheap ones enters the log whole if it arrives within about 25 ms. Nothing shows their cost before the first is applied.
+- Each socket may have one operation in the log, so a cheap call can wait for one slow operation per socket, more than once. With eight threads and queries of 10 ms, its median was 330 ms; with one thread, 15 ms.
+- Sessions that share a connection share its turn.
