@@ -58,7 +58,7 @@ void Primary::handle_report(const Member& sender, BackupReport report) {
     return;
   // A backup may have learned of commits from an earlier primary.
   if (peer->get_report().is_matched) process_.log.raise_commit_index(peer->get_report().commit_index);
-  throttle_.update_window();
+  throttle_.update_windows();
 }
 
 void Primary::handle_tick(const BackupReport& own_report) {
@@ -75,7 +75,7 @@ void Primary::handle_tick(const BackupReport& own_report) {
     if (selector_.is_deferred(peer)) selector_.end_deferral();
     send_heartbeat(peer);
   }
-  throttle_.update_window();
+  throttle_.update_windows();
 }
 
 void Primary::announce_primary(const Address& address) {

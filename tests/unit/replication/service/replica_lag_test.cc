@@ -108,6 +108,21 @@ TEST_F(ReplicaLagTest, HandoverDuringARebuildAtHighLoadIsShort) {
   expect_short_handover();
 }
 
+TEST_F(ReplicaLagTest, RollingRestartEndsUnderAnOverload) {
+  constexpr Duration kInterval = 700us;
+  apply_times.fill(1ms);
+  start_shard();
+  ASSERT_EQ(append_item("store" + std::string(1 << 20, 'x')), "1");
+  for (const std::size_t index : {2, 1, 0}) {
+    get_node(index).set_ingress_rate(30e6);
+    get_replica(index).start_drain();
+    ASSERT_TRUE(run_load_until([&] { return get_replica(index).can_be_spared(); }, 1s, kInterval));
+    get_node(index).restart();
+    ASSERT_TRUE(run_load_until([&] { return cluster->is_healthy(); }, 10s, kInterval)) << index;
+  }
+  EXPECT_LT(get_longest_gap_ms(), 300);
+}
+
 TEST_F(ReplicaLagTest, CheckpointsKeepTheReplicasReady) {
   options.replica.data_directory = "data";
   options.replica.max_log_bytes = 32 << 20;
