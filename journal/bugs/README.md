@@ -11,7 +11,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A client with a small `max_message_bytes` never resolved its calls](resolution-exceeds-client-limit.md)
 - [A full client queue blocked the search for the primary](full-queue-blocks-shard-search.md)
 - [A member that was being replaced could not recover its shard](replaced-member-cannot-recover.md)
-- [Stored responses block a former primary's log (open)](stored-responses-block-the-log.md)
+- [Stored responses block a former primary's log](stored-responses-block-the-log.md)
 - [After a short pause, watches saturate a client thread with many shard connections](watches-saturate-a-client-thread.md)
 - [A primary with a lossy link never hands over, and an unreachable one does so late](lossy-primary-never-hands-over.md)
 - [Clients that fetch their results after a takeover cause further handovers](resolving-clients-cause-handovers.md)

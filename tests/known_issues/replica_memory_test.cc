@@ -1,4 +1,4 @@
-// See journal/bugs/stored-responses-block-the-log.md.
+// Open bugs of the limits on a replica's memory.
 
 #include <gtest/gtest-spi.h>
 
@@ -8,30 +8,6 @@ namespace crpc::replication::test {
 namespace {
 
 class KnownIssueReplicaMemoryTest : public ShardFixture {};
-
-TEST_F(KnownIssueReplicaMemoryTest, ResponsesOfAFormerPrimaryDoNotBlockItsLog) {
-  options.replica.server.limits.max_server_memory_bytes = 4 << 20;
-  configure_replica = [](ListReplica& application) {
-    application.machine.query_hook = [](Operation& query) {
-      query.set_result(as_bytes(std::string(900 << 10, 'x')));
-      return true;
-    };
-  };
-  start_shard();
-  // Each client crashes before it has pulled its response.
-  for (int count = 0; count < 4; ++count) {
-    crpc::testing::Node& reader = simulation.add_client();
-    const std::uint64_t query_count = get_replica(0).get_statistics().queries_run;
-    start_call(reader.open_session(get_node(0)), kListMethod, "", {.timeout = 60s});
-    ASSERT_TRUE(
-        simulation.run_until([&] { return get_replica(0).get_statistics().queries_run > query_count; }));
-    reader.crash();
-  }
-  transfer_primary(1);
-  ASSERT_EQ(append_item(std::string(1 << 20, 'x')), "1");
-  simulation.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_state(0).items.size(), 1), "items.size()");
-}
 
 // See journal/bugs/large-results-refuse-small-commands.md.
 TEST_F(KnownIssueReplicaMemoryTest, LargeResultsOfManyClientsDoNotBlockSmallCommandsOfTheirMethod) {

@@ -9,6 +9,10 @@ bool MemoryAccount::apply_rule(const Demand& demand, std::size_t used_small_byte
   if (used_small_bytes + 2 * get_large_bytes() + demand.byte_count <= max_bytes) return true;
   const std::scoped_lock lock(mutex_);
   if (demand.byte_count == 0 && !response_bytes_by_method_.contains(demand.method)) return true;
+  // Responses that nobody reads would otherwise keep a former primary from receiving its log.
+  if (is_control_method(demand.method) && demand.byte_count > 0 &&
+      control_request_bytes_ + demand.byte_count <= max_control_request_bytes_)
+    return true;
   const auto client = bytes_by_client_.find(demand.client_id);
   const std::size_t held_bytes = client != bytes_by_client_.end() ? client->second : 0;
   // An excess counts only against its own client. Two clients that have one fill the limit without it.
@@ -36,7 +40,11 @@ void MemoryAccount::apply_change(const MemoryCharge& charge, std::size_t change)
   large_bytes_.store(get_large_bytes() + change, std::memory_order_relaxed);
   const std::size_t held_bytes = update_count(bytes_by_client_, charge.client_id, change);
   excess_bytes_ += count_excess_bytes(held_bytes) - count_excess_bytes(held_bytes - change);
-  if (charge.is_response) update_count(response_bytes_by_method_, charge.method, change);
+  if (charge.is_response) {
+    update_count(response_bytes_by_method_, charge.method, change);
+  } else if (is_control_method(charge.method)) {
+    control_request_bytes_ += change;
+  }
 }
 
 }  // namespace crpc::detail

@@ -47,7 +47,9 @@ class MemoryAccount {
 
   explicit MemoryAccount(const Limits& limits)
       : limit_bytes_(limits.max_server_memory_bytes),
-        max_share_bytes_((limit_bytes_ + limits.max_message_bytes) / 2) {}
+        max_share_bytes_((limit_bytes_ + limits.max_message_bytes) / 2),
+        max_control_request_bytes_(std::max<std::size_t>(get_reserve_bytes(), 2 * limits.max_message_bytes)) {
+  }
 
   std::size_t get_limit_bytes() const { return limit_bytes_; }
   /// Returns the part of the limit that large messages leave to small calls.
@@ -86,6 +88,8 @@ class MemoryAccount {
   const std::size_t limit_bytes_;
   /// The most that admission gives one client. Only undeclared responses exceed it.
   const std::size_t max_share_bytes_;
+  /// The large requests of control methods get this much, whatever the other calls hold.
+  const std::size_t max_control_request_bytes_;
   /// Serializes the writes of `large_bytes_`, and guards the members below.
   alignas(64) mutable std::mutex mutex_;
   ByteCounts bytes_by_client_;
@@ -93,6 +97,7 @@ class MemoryAccount {
   ByteCounts response_bytes_by_method_;
   /// What clients hold beyond `max_share_bytes_`.
   std::size_t excess_bytes_ = 0;
+  std::size_t control_request_bytes_ = 0;
 };
 
 /// The memory of one deferred call, for any thread. `account` is valid until the call is answered.
