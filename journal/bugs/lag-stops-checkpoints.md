@@ -16,7 +16,9 @@ The tester also saw 2,983 MiB in an overload with a state of 128 MiB. That had a
 | A checkpoint waits until the previous source has applied its backlog: for at most four times that job's duration, and a quarter of `max_log_bytes`. | Both backups would have a backlog, which a takeover must apply first. |
 | What the log has grown by while a checkpoint waited for its turn, less half of the bytes that were copied meanwhile, is taken from its allowance. A quarter of the allowance always remains. | With a load of ten times the snapshot's rate, a simulated directory reached 116% of its documented size. With the rule it reached 78%. |
 
-**Cost.** The last rule slows a shard whose log outpaces half of the snapshots' rate sooner. In that simulated overload it committed 9,607 commands instead of 16,674.
+A state copy also kept its turn until the recipient had caught up with the log, which on a slow link can last for ever. `crpc-simulate --limits` filled a primary's disk that way. Other jobs now run during that phase.
+
+**Cost.** The third rule slows a shard whose log outpaces half of the snapshots' rate sooner. In that simulated overload it committed 9,607 commands instead of 16,674.
 A debt that is carried from job to job was rejected without a trial: it would grow for as long as some checkpoint is due, and delay calls although the directories are small.
 
-**Tests.** `CheckpointsContinueWhileBothBackupsApplySlowly`, `BackupBehindASlowLinkWritesCheckpoints` and `DirectoriesKeepTheirDocumentedSizeIfTheLogOutpacesTheCheckpoints`.
+**Tests.** `CheckpointsContinueWhileBothBackupsApplySlowly`, `BackupBehindASlowLinkWritesCheckpoints`, `CheckpointsContinueWhileARebuiltReplicaCatchesUp` and `DirectoriesKeepTheirDocumentedSizeIfTheLogOutpacesTheCheckpoints`.

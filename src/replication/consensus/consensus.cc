@@ -474,6 +474,7 @@ class Consensus::Implementation {
     commit_hint_.handle_tick();
     contact_outdated_addresses();
     snapshot_sender_.handle_tick();
+    snapshot_receiver_.handle_tick();
     if (primary_) {
       primary_->handle_tick(create_report());
       confirm_epoch();

@@ -14,7 +14,8 @@ class CopyHistory {
 
   /// The time without progress after which the attempt is abandoned.
   Duration get_timeout() const { return apply_backoff(process_.options.copy_timeout, timeout_count_); }
-  /// The time without progress after which calls no longer wait for an attempt that is known to be running.
+  /// The time without progress after which calls no longer wait for an attempt that waits for the
+  /// application.
   Duration get_stall_time() const {
     return std::min(process_.options.election_timeout * (1 << overflow_count_),
                     process_.options.copy_timeout);
@@ -24,7 +25,7 @@ class CopyHistory {
   bool needs_fallback() const { return needs_fallback_; }
 
   void record_timeout() { ++timeout_count_; }
-  /// The log has outgrown a running attempt.
+  /// The log has outgrown an attempt that was waiting for the application.
   void record_overflow() {
     if (get_stall_time() < process_.options.copy_timeout) ++overflow_count_;
   }

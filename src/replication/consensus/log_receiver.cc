@@ -42,9 +42,13 @@ void LogReceiver::handle_heartbeat(const HeartbeatRequest& heartbeat) {
 
 void LogReceiver::handle_append(const AppendRequest& append, std::uint64_t max_unapplied_bytes) {
   handle_progress(append.progress);
+  // The commit of one large entry arrives with the next, before it can be applied.
+  const ReplicatedLog& log = process_.log;
+  const bool is_full = log.get_offset(log.get_commit_index()) >
+                       log.get_offset(log.get_applied_index() + 1) + max_unapplied_bytes;
   // A process without state helps to commit nothing, so the other backup keeps both its state and every
   // committed entry.
-  if (process_.state == StateCondition::kMissing || process_.count_unapplied_bytes() > max_unapplied_bytes) {
+  if (process_.state == StateCondition::kMissing || is_full) {
     merge_batch({append.batch.previous, {}});  // Its log can still match.
     return;
   }

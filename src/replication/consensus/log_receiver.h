@@ -29,7 +29,8 @@ class LogReceiver {
 
   void start_epoch();
   void handle_heartbeat(const HeartbeatRequest& heartbeat);
-  /// Ignores the entries while the state is missing, or more than `max_unapplied_bytes` wait to be applied.
+  /// Ignores the entries while the state is missing, or more than one entry plus `max_unapplied_bytes` wait
+  /// to be applied.
   void handle_append(const AppendRequest& append, std::uint64_t max_unapplied_bytes);
   /// This log and the primary's contain a snapshot's position, whose index is `index`.
   void handle_matched_index(LogIndex index) { raise_received_index(index); }

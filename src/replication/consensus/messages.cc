@@ -68,7 +68,7 @@ auto tie_fields(Value& value) {  // NOLINT(readability-function-cognitive-comple
   } else if constexpr (std::same_as<Type, ChunkResponse>) {
     return std::tie(value.copy_id, value.received_count, value.consumed_count);
   } else if constexpr (std::same_as<Type, CopyReport>) {
-    return std::tie(value.copy_id, value.condition);
+    return std::tie(value.copy_id, value.condition, value.sent_bytes);
   } else {
     static_assert(std::same_as<Type, Rejection>);
     return std::tie();

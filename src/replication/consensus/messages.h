@@ -165,7 +165,7 @@ struct ChunkResponse {
 struct Rejection {};
 
 enum class CopyCondition : std::uint8_t {
-  kWriting,  ///< The source waits for the application's next chunk.
+  kWaiting,  ///< The source waits for write_snapshot, or the recipient for read_snapshot.
   kSending,  ///< A working connection is still delivering the source's chunks.
   kBusy,     ///< A cancelled snapshot still uses the state of the source or the recipient.
   kFailed,   ///< The source will send no further chunk.
@@ -175,7 +175,9 @@ enum class CopyCondition : std::uint8_t {
 /// malformed, and waits for the copy's timeout.
 struct CopyReport {
   std::uint64_t copy_id = 0;
-  CopyCondition condition = CopyCondition::kWriting;
+  CopyCondition condition = CopyCondition::kWaiting;
+  /// The snapshot's bytes that the source has sent. Zero from a recipient.
+  std::uint64_t sent_bytes = 0;
 };
 
 /// The index of an alternative is its type on the wire.

@@ -54,6 +54,11 @@ void ProcessState::send_request(const Address& peer, Lane lane, MessageBody body
   }
 }
 
+void ProcessState::send_copy_report(CopyCondition condition, std::uint64_t sent_bytes) {
+  if (primary_address)
+    send_request(*primary_address, Lane::kControl, CopyReport{copy_order.id, condition, sent_bytes});
+}
+
 void ProcessState::send_response(RequestToken token, MessageBody body) {
   Buffer buffer = encode_message(create_message(std::move(body)));
   if (token == kLocalToken) {

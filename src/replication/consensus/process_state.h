@@ -68,6 +68,8 @@ struct ProcessState {
     return {{shard, version, primary_id, self}, std::move(body)};
   }
   void send_request(const Address& peer, Lane lane, MessageBody body);
+  /// Tells the primary why `copy_order` makes no progress.
+  void send_copy_report(CopyCondition condition, std::uint64_t sent_bytes = 0);
   void send_response(RequestToken token, MessageBody body);
 
   const ConsensusOptions options;

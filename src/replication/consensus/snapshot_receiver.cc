@@ -45,6 +45,16 @@ ChunkResponse SnapshotReceiver::handle_chunk(ChunkRequest request) {
   return {transfer.order.id, received_count, transfer.consumed_count};
 }
 
+void SnapshotReceiver::handle_tick() {
+  const CopyOrder& order = process_.copy_order;
+  if (order.recipient.id != process_.self.id || order.is_checkpoint) return;
+  if (transfer_ && transfer_->order.id == order.id && transfer_->is_sink_behind) {
+    process_.send_copy_report(CopyCondition::kWaiting);
+  } else if (process_.host.is_snapshot_ending()) {
+    process_.send_copy_report(CopyCondition::kBusy);
+  }
+}
+
 void SnapshotReceiver::poll(std::uint64_t queued_checkpoint_bytes) {
   if (!transfer_ || transfer_->phase == Phase::kFinished) return;
   if (transfer_->order.id != process_.copy_order.id) return drop_transfer();
@@ -52,10 +62,12 @@ void SnapshotReceiver::poll(std::uint64_t queued_checkpoint_bytes) {
     if (process_.host.is_snapshot_ending()) return;
     transfer_->sink = process_.host.create_snapshot_sink();
   }
+  transfer_->is_sink_behind = false;
   consume_chunks(queued_checkpoint_bytes);
   // The log's next sync would wait for the queued bytes.
   if (transfer_->phase != Phase::kReading || queued_checkpoint_bytes > 0) return;
-  if (!transfer_->sink || transfer_->sink->is_finished()) finish_transfer();
+  transfer_->is_sink_behind = transfer_->sink && !transfer_->sink->is_finished();
+  if (!transfer_->is_sink_behind) finish_transfer();
 }
 
 void SnapshotReceiver::start_transfer(const ChunkRequest& request) {
@@ -70,7 +82,9 @@ void SnapshotReceiver::consume_chunks(std::uint64_t& queued_checkpoint_bytes) {
   while (transfer.phase == Phase::kReceiving &&
          queued_checkpoint_bytes < kSnapshotWindowChunks * kMaxSnapshotChunkBytes) {
     const auto next = transfer.chunks.find(transfer.consumed_count);
-    if (next == transfer.chunks.end() || (transfer.sink && !transfer.sink->offer_chunk(next->second))) return;
+    if (next == transfer.chunks.end()) return;
+    transfer.is_sink_behind = transfer.sink && !transfer.sink->offer_chunk(next->second);
+    if (transfer.is_sink_behind) return;
     const SharedBytes& data = next->second.data;
     if (process_.storage != nullptr && !data.bytes.empty()) {
       process_.storage->write_checkpoint(data);

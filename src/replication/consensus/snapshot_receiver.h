@@ -27,6 +27,7 @@ class SnapshotReceiver {
   void match_log(const ChunkRequest& request);
   void start_epoch() { drop_transfer(); }
   ChunkResponse handle_chunk(ChunkRequest request);
+  void handle_tick();
   /// `queued_checkpoint_bytes` is that of the last StorageProgress.
   void poll(std::uint64_t queued_checkpoint_bytes);
 
@@ -43,6 +44,8 @@ class SnapshotReceiver {
     std::map<std::uint64_t, SnapshotChunk> chunks{};
     std::uint64_t consumed_count = 0;
     std::uint64_t consumed_bytes = 0;
+    /// As of the last poll, the sink takes no further chunk, or has not finished.
+    bool is_sink_behind = false;
   };
 
   void start_transfer(const ChunkRequest& request);

@@ -23,16 +23,15 @@ void SnapshotSender::handle_response(const Member& sender, const ChunkResponse& 
 void SnapshotSender::handle_tick() {
   const CopyOrder& order = process_.copy_order;
   if (!transfer_ || transfer_->order.id != order.id) {
-    const bool needs_state = order.source_id == process_.self.id ||
-                             (order.recipient.id == process_.self.id && !order.is_checkpoint);
-    if (needs_state && process_.host.is_snapshot_ending()) report_condition(CopyCondition::kBusy);
+    if (order.source_id == process_.self.id && process_.host.is_snapshot_ending())
+      process_.send_copy_report(CopyCondition::kBusy);
     return;
   }
   Transfer& transfer = *transfer_;
-  if (transfer.has_failed) return report_condition(CopyCondition::kFailed);
+  if (transfer.has_failed) return process_.send_copy_report(CopyCondition::kFailed);
   if (transfer.chunks.empty()) {
     transfer.progress_time = process_.now;
-    if (is_writing() && transfer.has_window()) report_condition(CopyCondition::kWriting);
+    if (is_writing() && transfer.has_window()) process_.send_copy_report(CopyCondition::kWaiting);
     // The recipient tells of room in its window only in a response.
     if (is_writing() && transfer.consumed_count < transfer.received_count) send_chunk(0, std::nullopt);
     return;
@@ -42,7 +41,7 @@ void SnapshotSender::handle_tick() {
   if (process_.now - transfer.progress_time > min_age &&
       process_.host.is_delivering_request(transfer.order.recipient.address, Lane::kSnapshot, min_age)) {
     transfer.progress_time = process_.now - min_age;
-    report_condition(CopyCondition::kSending);
+    process_.send_copy_report(CopyCondition::kSending, snapshot_bytes_);
   }
   // Progress does not reset the backoff: on a slow link, each chunk would cause the repetition of a window.
   const Duration timeout =
@@ -84,12 +83,6 @@ void SnapshotSender::poll() {
     send_new_chunk(*chunk);
     transfer.chunks.push_back(std::move(*chunk));
   }
-}
-
-void SnapshotSender::report_condition(CopyCondition condition) {
-  if (process_.primary_address)
-    process_.send_request(*process_.primary_address, Lane::kControl,
-                          CopyReport{process_.copy_order.id, condition});
 }
 
 // Copying a chunk would delay the commits that wait for this thread. A repetition copies it, because the host

@@ -42,8 +42,6 @@ class SnapshotSender {
     bool has_window() const { return get_sent_count() < consumed_count + kSnapshotWindowChunks; }
   };
 
-  /// Tells the primary why the current CopyOrder makes no progress.
-  void report_condition(CopyCondition condition);
   void send_new_chunk(const SnapshotChunk& chunk);
   void send_chunk(std::uint64_t chunk_index, std::optional<SnapshotChunk> chunk);
 

@@ -54,6 +54,13 @@ TEST_F(SnapshotTest, LogIsBoundedWhileABackupIsDead) {
   EXPECT_EQ(get_status(kC).counters.snapshots_installed, 1);
 }
 
+TEST_F(SnapshotTest, EntriesThatExceedTheLogAreSentOnce) {
+  start_shard();
+  EXPECT_LT(run_load(milliseconds(200), milliseconds(1), 4 * options.consensus.max_log_bytes),
+            milliseconds(3));
+  EXPECT_EQ(get_status(kA).counters.entry_retransmissions, 0);
+}
+
 TEST_F(SnapshotTest, SlowCopySlowsThePrimaryAndCatchesUp) {
   // The copy has 1 MB/s, and the load 10 MB/s.
   options.snapshot = {.chunk_count = 500, .chunk_bytes = 1024, .chunk_time = milliseconds(1)};
@@ -189,6 +196,15 @@ TEST_F(DefaultSnapshotTest, SlowCopyFinishesUnderLoadWithASmallLog) {
   run_load(seconds(5), milliseconds(1), 2048);
   EXPECT_TRUE(shard->is_healthy());
   expect_convergence();
+}
+
+TEST_F(DefaultSnapshotTest, CopyWithASlowReadSnapshotFinishesUnderLoadWithASmallLog) {
+  options.consensus.max_log_bytes = 64 << 10;
+  start_shard();
+  restart_process(kC);
+  shard->get_process(kC)->set_snapshot_shape({.chunk_time = milliseconds(150)});
+  run_load(seconds(5), milliseconds(1), 2048);
+  EXPECT_TRUE(shard->is_healthy());
 }
 
 TEST_F(DefaultSnapshotTest, CheckpointsContinueWhileAReplicaWithAFullDiskKeepsRestarting) {
