@@ -37,6 +37,19 @@ TEST_P(StallingHostSeedTest, StallsWithoutAWarningCauseAtMostTwoTakeovers) {
   EXPECT_EQ(count_failures(), 0U);
 }
 
+TEST_P(StallingHostSeedTest, StallsKeepTheReplicasReady) {
+  start_fleet_shard();
+  raise_election_timeout();
+  start_clients(10, 300);
+  stalls.fill(kSaturatedSlowHost);
+  simulation.run_for(3s);
+  for (Duration time{}; time < 5s; time += 2ms) {
+    simulation.run_for(2ms);
+    for (std::size_t index = 0; index < kReplicaCount; ++index)
+      ASSERT_TRUE(get_replica(index).is_ready()) << get_replica(index).get_status().reason;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, StallingHostSeedTest, ::testing::Range<std::uint64_t>(1, 4));
 
 TEST_F(StallingHostTest, QuietHostsKeepTheTimeoutAtOnePercentLoss) {
