@@ -29,14 +29,15 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)
 - [A backup behind a slow path stayed behind, and two of them stopped their shard](entries-time-out-on-a-slow-path.md)
 - [The reconnections of a takeover keep slow replicas overloaded](reconnections-collapse-a-shard.md)
-- [Clients that wait for a shard saturate its slow replicas (open)](waiting-clients-saturate-slow-replicas.md)
+- [A client without a connection never asked for the new primary](unconnected-client-never-watches.md)
+- [Clients that waited for a shard saturated its slow replicas](waiting-clients-saturate-slow-replicas.md)
 - [A transfer just after a change of the primary was refused](transfer-refused-after-a-takeover.md)
 - [After late answers, one lost datagram fails a call (partly open)](lost-request-after-late-answers.md)
 - [`recover` discarded the only copy while it was loading](recover-discards-loading-replica.md)
 - [`recover` counted two copies of one directory as two members](recover-counts-one-directory-twice.md)
 - [A second recovery executes calls that the first one rejected (open)](second-recovery-executes-rejected-calls.md)
 - [`recover` missed a backup that had not timed out yet](recover-misses-a-silent-backup.md)
-- [A former replica delays the search of a client with many watches (open)](former-replica-delays-search.md)
+- [A former replica delayed the search of a client with many watches](former-replica-delays-search.md)
 - [Calls that wait outside the log end as `unknown` after both backups die (open)](waiting-calls-end-unknown.md)
 - [Whether copies could start depended on the order of a clean stop](clean-stop-needs-recovery.md)
 - [A process with only a client's key joined a shard](client-key-joins-as-replica.md)

@@ -1,4 +1,4 @@
-# Open: a former replica delays the search of a client with many watches
+# A former replica delayed the search of a client with many watches
 
 **Found by** reading the code, during [the fix of a related delay](restarted-backups-delay-takeover.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The search starts after two watches, and [the budget](../client-control-traffic.md) gives each 8 ms per watched shard. That exceeds 5 s from about 310 shards. The bound of 2 s applies only while no backup is reachable.
 
-**No fix was tried.** The same bound for reachable backups would add searches to every long stall.
+**Fix.** The bound of 2 s applies whether or not a backup is reachable. A replica that answers now postpones the search [to that bound](waiting-clients-saturate-slow-replicas.md), so long stalls have fewer searches than before.
 
-**Test.** `KnownIssueShardedTest.ClientWithManyWatchesFindsMovedReplicasWithinFiveSeconds`.
+**Test.** `ClientWithManyWatchesFindsMovedReplicasWithinFiveSeconds`.

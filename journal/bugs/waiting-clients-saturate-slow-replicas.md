@@ -1,4 +1,4 @@
-# Clients that wait for a shard saturate its slow replicas (open)
+# Clients that waited for a shard saturated its slow replicas
 
 **Found** by a model on [500 machines](../fleet-with-default-options.md#500-machines), after the fixes that ended the collapse on 99. It caused most of the failed calls there.
 
@@ -15,7 +15,7 @@ is inferred from the counters, and was not traced.
 
 In virtual time, 100 clients draw 1.4 datagrams per second each from a serving shard. They draw 24 from the two backups of one whose store is down, and 10 from a primary without a majority, which is all that it can send.
 
-**Tried.** Watches of half the stall's age, up to 2 s, and attempts an eighth of that age apart, up to 500 ms.
+**A first attempt.** Watches of half the stall's age, up to 2 s, and attempts an eighth of that age apart, up to 500 ms.
 
 | Datagrams per second that a client receives, 5 to 6 s into the stall | Before | With that backoff |
 |---|---|---|
@@ -25,6 +25,30 @@ In virtual time, 100 clients draw 1.4 datagrams per second each from a serving s
 That is too little, because polls and watermarks replace much of what it saves: a long watch is polled 4 times a second, and a rare attempt is followed by a watermark of its own. It also failed
 `BacklogLeavesPromptlyAfterTheShardHasRefusedForLong` and `LossDuringAnOutageDoesNotSlowTheBacklog`, and its timer for a long watch woke the thread constantly. It was not kept.
 
-**Not tried.** The successor could hold an opening until it serves, instead of refusing it. A client would then need no repetition, and no watch while that primary answers. The polls and watermarks of these requests would have to back off too.
+**Fix.** Counting datagrams by destination showed a fourth source, the search for moved replicas: two fifths of what the live replicas received, because each search opens new connections. In a failed zone, the budget allowed each client 125 searches per second.
 
-**Test.** `WaitingClientsTakeUnderHalfOfASlowReplica`, an expected failure.
+1. A watch lasts as long as the outage so far, up to 4 s, and is polled at a fifth of that. The outage outlives the calls that expire in it.
+2. A primary that does not serve gets one request that it answers once it does. Until then the client repeats no opening, resolution or release. `ShardMap::is_serving` tells the client that a replica can do that.
+3. A search skips the shard's own replicas. While one of those answers, it starts after 2 s instead of 0.4 s, and repeats at up to 4 s instead of 1 s.
+
+| Datagrams per second that a client receives, 5 to 6 s into the stall | Before | 1 and 2 | All three |
+|---|---|---|---|
+| The store is down | 24 | 7.2 | 3.7 |
+| No majority | 10 | 4.5 | 2.5 |
+
+**What failed.**
+
+| Attempt | Result |
+|---|---|
+| The wait at every primary that refuses | Its one answer can be lost, and only a poll recovers that. With 40 clients at 3% loss, 24 of 45 outages ended over 80 ms late, against at most 6. So it applies only if an answer of the primary has waited 20 ms in a queue. |
+| Lateness as the latency of a refusal | A partition counted as a queue. Requiring two late refusals in a row took too long on a saturated replica. |
+| Lateness of the latest refusal only | The clients that came after the worst kept the primary just below that limit. Any late answer of the outage counts now. |
+| Long watches at unreachable backups | Such a watch arrives late and cannot report a cut-off client, which delayed a handover by up to 4 s. |
+| Rarer probes of a silent server with many clients | No datagram changed in this scenario. |
+
+`LossDuringAnOutageDoesNotSlowTheBacklog` then took 37 to 40 ms against its limit of 35. It had taken 32 to 39 ms over twenty lengths of its partition, so it had passed by luck. The partition left the window at one datagram. A flow that falls idle with a loss rate
+above a half now returns to its initial window.
+
+**Cost.** If the answers of both backups, or that of a busy primary, are lost, the client learns of the end of an outage up to about a third of it later. A stale former replica delays the search by 1.6 s more.
+
+**Tests.** `WaitingClientsTakeUnderHalfOfASlowReplica` and `WaitingClientsResumeOnceThePrimaryServes`.

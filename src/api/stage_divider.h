@@ -10,6 +10,8 @@ namespace crpc::detail {
 /// True for the request for a shard map, which a backup defers on purpose and which has no effect. As a
 /// latency, a slow call or an unknown outcome, it would report a fault of a healthy replica.
 constexpr bool is_long_poll(MethodId method) { return method == 0xFF10; }
+/// The timeout of a long poll exceeds the longest time for which its server defers it by this much.
+inline constexpr Duration kLongPollTimeoutMargin = std::chrono::seconds(1);
 
 /// Divides the latency of a slow call among its stages. Each gets at most what is left, and never less than
 /// zero, because the durations come from reused clock readings.

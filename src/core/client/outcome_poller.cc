@@ -5,12 +5,20 @@ namespace {
 
 /// Slower handlers do not postpone the first POLL further.
 constexpr Duration kMaxPolledHandlerTime = std::chrono::milliseconds(10);
+/// The outcome of a long poll is not due at any time. The longer its caller lets the server defer it, the
+/// fewer datagrams it expects that server to spare.
+constexpr Duration kMinLongPollInterval = std::chrono::milliseconds(40);
+constexpr int kLongPollIntervalDivisor = 5;
 
 }  // namespace
 
 void OutcomePoller::add_call(DetachedCall& call, TimePoint now) {
   ++pending_count_;
-  long_poll_count_ += is_long_poll(call.method) ? 1 : 0;
+  if (is_long_poll(call.method)) {
+    ++long_poll_count_;
+    const Duration max_wait = call.deadline - call.submit_time - kLongPollTimeoutMargin;
+    long_poll_interval_ = std::max(kMinLongPollInterval, max_wait / kLongPollIntervalDivisor);
+  }
   if (call.pending_time == TimePoint{} || call.is_completed) call.pending_time = now;
   if (call.is_completed) min_cancel_time_ = std::min(min_cancel_time_, now);
   change_time_ = now;

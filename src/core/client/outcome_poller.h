@@ -38,7 +38,8 @@ class OutcomePoller {
   TimePoint get_timer_time(Duration probe_timeout) const {
     if (pending_count_ == 0 || is_timer_due_) return TimePoint::max();
     if (long_poll_count_ == pending_count_)
-      return std::max(change_time_, poll_time_ + get_backoff()) + std::max(probe_timeout, kLongPollInterval);
+      return std::max(change_time_, poll_time_ + get_backoff()) +
+             std::max(probe_timeout, long_poll_interval_);
     const Duration margin = is_expedited_ ? probe_timeout / kExpeditedMarginDivisor : probe_timeout;
     return std::max(change_time_ + handler_time_ * 3 / 2 + margin,
                     poll_time_ + get_backoff() + probe_timeout);
@@ -64,8 +65,6 @@ class OutcomePoller {
 
  private:
   static constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
-  /// The outcome of a long poll is not due at any time, and its caller has asked a second server too.
-  static constexpr Duration kLongPollInterval = std::chrono::milliseconds(40);
   /// After shorten_backoff, a lost outcome costs at most this, or the wait so far divided by the divisor.
   static constexpr Duration kShortBackoff = std::chrono::milliseconds(50);
   static constexpr int kShortBackoffDivisor = 8;
@@ -88,6 +87,8 @@ class OutcomePoller {
   std::size_t pending_count_ = 0;
   /// Those of `pending_count_` for which is_long_poll is true.
   std::size_t long_poll_count_ = 0;
+  /// That of the latest of those.
+  Duration long_poll_interval_{};
   bool has_more_outcomes_ = false;
   bool has_missing_reply_ = false;
   bool is_timer_due_ = false;

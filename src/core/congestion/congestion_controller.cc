@@ -34,6 +34,8 @@ constexpr double kAccelerationDelayRounds = 3;
 
 /// Above this rate, loss counts as congestion even if no queue shows.
 constexpr double kMaxRandomLossRate = 0.2;
+/// A flow that falls idle with a higher loss rate has met a partition or a pause.
+constexpr double kMinOutageLossRate = 0.5;
 /// Growth slows in proportion to a loss rate above this one. Otherwise each round without a loss would double
 /// the rate into a policer.
 constexpr double kMaxFullGrowthLossRate = kMaxRandomLossRate / 2;
@@ -211,6 +213,9 @@ bool CongestionController::measure_round(const AckSample& sample) {
       std::max(1.0, to_microseconds(sample.now - sample.send_time + outcome_delay_) + ack_gap_);
   double duration = std::max(1.0, to_microseconds(elapsed));
   bool was_idle = has_been_idle_ && duration > kIdleRounds * cycle_time;
+  // The cuts that an outage has caused end with it.
+  if (was_idle && losses_.get_mean_rate() > kMinOutageLossRate && !is_incast())
+    window_ = std::max(window_, initial_window_);
   if (was_idle) losses_.clear_rates();
   busy_round_count_ = was_idle ? 0 : busy_round_count_ + 1;
   losses_.record_round(deliveries_);

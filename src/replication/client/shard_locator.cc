@@ -15,8 +15,11 @@ static_assert(crpc::detail::is_long_poll(kGetShardMapMethod));
 
 /// A replica without a higher epoch answers after this long, which brings its reason for refusing calls.
 constexpr Duration kWatchDuration = std::chrono::milliseconds(200);
-/// A request that has no answer this long after its wait has failed.
-constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+/// A watch lasts as long as the outage so far, up to this.
+constexpr Duration kMaxWatchDuration = std::chrono::seconds(4);
+/// A primary with a shorter queue has the time for repeated requests, which survive a loss better than one
+/// wait.
+constexpr Duration kMinBusyDelay = std::chrono::milliseconds(20);
 constexpr Duration kFailedWatchBackoff = std::chrono::milliseconds(20);
 /// Each watch that ends early multiplies the interval before the next by this, up to that of the budget.
 constexpr int kEarlyEndBackoffFactor = 4;
@@ -25,7 +28,7 @@ constexpr int kWatchesBeforeSearch = 2;
 /// Searches are half of the stall apart, within these bounds, because all clients ask the same few seeds.
 constexpr Duration kMinSearchInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxSearchInterval = std::chrono::seconds(1);
-/// While no backup is reachable, the budget delays each of the first two searches by at most this. The first
+/// The budget delays each of the first two searches by at most this. The first
 /// may only make a seed refresh its records.
 constexpr Duration kMaxFirstSearchDelay = std::chrono::seconds(2);
 /// A client that connects to many shards at once waits behind its own handshakes, and those of other clients.
@@ -193,6 +196,22 @@ void ShardLocator::cancel_stale_watches() {
   }
 }
 
+void ShardLocator::record_refusal() {
+  if (!stalled_listeners_.empty() && check_primary_load()) schedule_step(TimePoint{});
+}
+
+bool ShardLocator::check_primary_load() {
+  return is_primary_busy_ |=
+         loop_.get_context().answer_delays.find_delay(location_->primary, loop_.get_time()).duration >=
+         kMinBusyDelay;
+}
+
+void ShardLocator::end_outage() {
+  if (!stalled_listeners_.empty()) return;
+  outage_time_ = TimePoint::max();
+  is_primary_busy_ = false;
+}
+
 void ShardLocator::update_watch_share() {
   const auto has_request = [](const auto& entry) { return entry.second.request_time == TimePoint::max(); };
   watch_share_.set_active(!stalled_listeners_.empty() || std::ranges::any_of(replicas_, has_request));
@@ -239,50 +258,76 @@ void ShardLocator::close_silent_connections(TimePoint now) {
   }
 }
 
-bool ShardLocator::has_reachable_backup() const {
-  return std::ranges::any_of(location_->replicas, [this](const Address& address) {
-    const auto entry = replicas_.find(address);
-    return address != location_->primary && (entry == replicas_.end() || entry->second.is_reachable);
-  });
+// The replicas of a long outage may lack the time for the requests of all waiting clients.
+// A watch that may arrive late stays short, because it cannot report cut-off listeners.
+Duration ShardLocator::compute_watch_duration(const Address& address) const {
+  const auto entry = replicas_.find(address);
+  if (entry != replicas_.end() && !entry->second.is_reachable)
+    return get_budget().scale_request_interval(kWatchDuration);
+  const Duration outage = loop_.get_time() - std::min(outage_time_, loop_.get_time());
+  return get_budget().scale_request_interval(std::clamp(outage, kWatchDuration, kMaxWatchDuration));
 }
 
 TimePoint ShardLocator::watch_shard(TimePoint now) {
   const TimePoint stall_time = stalled_listeners_.front().stall_start_time_;
-  const Duration watch_duration = get_budget().scale_request_interval(kWatchDuration);
-  const Duration max_search_delay =
-      location_ && !has_reachable_backup() ? kMaxFirstSearchDelay : Duration::max();
-  const auto get_search_time = [&] {
-    if (!location_) return search_time_;
-    return std::max(search_time_, std::max(stall_time, answer_time_) +
-                                      std::min(kWatchesBeforeSearch * watch_duration, max_search_delay));
-  };
+  outage_time_ = std::min(outage_time_, stall_time);
   // A slow primary has not moved, and further connections would only add to its load and that of the seeds.
   const bool is_slow = location_ && std::ranges::all_of(stalled_listeners_, &Listener::is_primary_slow);
   if (is_slow) answer_time_ = now;
-  if (now >= get_search_time()) {
-    Duration min_interval = get_budget().scale_request_interval({}) / (location_ ? 1 : kLookupsPerWatch);
-    if (now < stall_time + 2 * kMaxFirstSearchDelay) min_interval = std::min(min_interval, max_search_delay);
-    search_time_ = now + std::max(std::clamp((now - stall_time) / 2, kMinSearchInterval, kMaxSearchInterval),
-                                  min_interval);
-    ask_other_replicas();
-  }
-  if (!location_) return get_search_time();
+  const TimePoint search_time = search_shard(now);
+  if (!location_) return search_time;
   for (const Address& address : location_->replicas) {
-    if (address != location_->primary) ask_replica(address, watch_duration);
+    if (address != location_->primary) ask_replica(address, compute_watch_duration(address));
   }
-  // The primary may be too busy for further connections. In a long stall only it may know the reason.
-  TimePoint next_time = stall_time + kWatchDuration;
-  if (now >= next_time) {
-    if (!is_slow) ask_replica(location_->primary, Duration::zero());
-    next_time = is_slow ? now + watch_duration : TimePoint::max();
-  }
+  TimePoint next_time = ask_primary(is_slow, now);
   for (const auto& [address, replica] : replicas_) {
     if (replica.request_time > now) next_time = std::min(next_time, replica.request_time);
     if (!replica.long_watch || replica.long_watch->reports_cut_off || !replica.is_reachable) continue;
     const TimePoint check_time = replica.long_watch->send_time + kWatchDuration;
     next_time = std::min(next_time, check_time > now ? check_time : now + kWatchDuration);
   }
-  return std::min(next_time, get_search_time());
+  return std::min(next_time, search_time);
+}
+
+// A replica that answers knows of any move, unless it is cut off from its peers and the store. Each search
+// costs several handshakes, so it is then rare.
+TimePoint ShardLocator::search_shard(TimePoint now) {
+  const bool has_answer = std::ranges::any_of(replicas_, [this](const auto& entry) {
+    return entry.second.session && has_ack_since(entry.second.session, outage_time_);
+  });
+  if (location_) {
+    const Duration delay =
+        has_answer ? kMaxFirstSearchDelay
+                   : std::min(kWatchesBeforeSearch * get_budget().scale_request_interval(kWatchDuration),
+                              kMaxFirstSearchDelay);
+    const TimePoint min_time = std::max(outage_time_, answer_time_) + delay;
+    if (now < min_time) return min_time;
+  }
+  if (now < search_time_) return search_time_;
+  const Duration outage = now - outage_time_;
+  Duration min_interval = get_budget().scale_request_interval({}) / (location_ ? 1 : kLookupsPerWatch);
+  if (location_ && outage < 2 * kMaxFirstSearchDelay)
+    min_interval = std::min(min_interval, kMaxFirstSearchDelay);
+  search_time_ = now + std::max(std::clamp(outage / 2, kMinSearchInterval,
+                                           has_answer ? kMaxWatchDuration : kMaxSearchInterval),
+                                min_interval);
+  ask_other_replicas();
+  return search_time_;
+}
+
+// The primary may be too busy for further connections. In a long stall only it may know the reason.
+TimePoint ShardLocator::ask_primary(bool is_slow, TimePoint now) {
+  const bool is_refused =
+      check_primary_load() && std::ranges::any_of(stalled_listeners_, &Listener::is_refused);
+  const TimePoint min_time =
+      stalled_listeners_.front().stall_start_time_ + (is_refused ? Duration::zero() : kWatchDuration);
+  if (now < min_time) return min_time;
+  if (is_slow) return now + get_budget().scale_request_interval(kWatchDuration);
+  const Replica* const primary = find_replica(location_->primary);
+  const bool awaits_service = is_refused && primary != nullptr && primary->states_service;
+  ask_replica(location_->primary,
+              awaits_service ? compute_watch_duration(location_->primary) : Duration::zero());
+  return TimePoint::max();
 }
 
 // Clients that started together would otherwise all connect to the backups at once.
@@ -328,7 +373,8 @@ void ShardLocator::ask_replica(const Address& address, Duration max_wait) {
   if (replica == nullptr || now < replica->request_time) return;
   // A request to an unreachable replica arrives once the network has healed, perhaps for the primary too.
   // A long watch stays at the replica for long enough to move that primary, so it requires recent proof.
-  const bool is_long = max_wait > kWatchDuration;
+  const bool awaits_service = address == location_->primary && max_wait > Duration::zero();
+  const bool is_long = max_wait > kWatchDuration && !awaits_service;
   const bool may_report =
       replica->is_reachable &&
       (!is_long || has_ack_since(replica->session, stalled_listeners_.front().stall_start_time_));
@@ -341,8 +387,9 @@ void ShardLocator::ask_replica(const Address& address, Duration max_wait) {
       .max_wait_ms = static_cast<std::uint32_t>(max_wait / std::chrono::milliseconds(1)),
       .is_primary_silent = silent_count > 0,
       .cluster_id = get_expected_cluster_id(),
-      .silent_connection_count = silent_count};
-  const auto handle_result = [address, now, max_wait, known_epoch = location_->epoch](
+      .silent_connection_count = silent_count,
+      .awaits_service = awaits_service};
+  const auto handle_result = [address, now, max_wait, awaits_service, known_epoch = location_->epoch](
                                  ShardLocator& self, const CallResult& result) {
     const bool is_cancelled = result.status == Status::kCancelled;
     if (!is_cancelled) self.handle_response(address, result, true);
@@ -353,18 +400,25 @@ void ShardLocator::ask_replica(const Address& address, Duration max_wait) {
         replica.request_time += self.compute_request_interval(replica, now, max_wait, result.is_ok());
       replica.long_watch.reset();
     }
+    if (awaits_service) self.finish_service_wait(known_epoch);
     self.update_watch_share();
     if (!self.stalled_listeners_.empty()) self.schedule_step(TimePoint{});
   };
   replica->request_time = TimePoint::max();
   try {
     const CallId id = send_request(replica->session, request, /*wait_for_ready=*/true, handle_result);
-    if (is_long && replica->request_time == TimePoint::max())
-      replica->long_watch = LongWatch{id, now, silent_count > 0};
+    if (replica->request_time != TimePoint::max()) return;
+    if (is_long) replica->long_watch = LongWatch{id, now, silent_count > 0};
+    if (awaits_service) awaited_epoch_ = location_->epoch;
   } catch (const std::bad_alloc&) {
     replica->request_time = now;
     throw;
   }
+}
+
+void ShardLocator::finish_service_wait(std::uint64_t epoch) {
+  if (awaited_epoch_ == epoch) awaited_epoch_.reset();
+  for (Listener& listener : listeners_) listener.handle_end_of_wait();
 }
 
 // The shard has no watch at `replica` from an early end until the next request. A restart of the replica
@@ -396,6 +450,8 @@ void ShardLocator::ask_other_replicas() {
                     std::back_inserter(addresses));
   ++search_count_;
   for (const Address& address : addresses) {
+    // The shard's own replicas are asked on their standby connections.
+    if (location_ && std::ranges::count(location_->replicas, address) > 0) continue;
     try {
       send_request(open_session(address, ServiceName::make_unnamed()),
                    {.service = directory_->service, .shard_index = shard_index_}, /*wait_for_ready=*/true,
@@ -410,14 +466,15 @@ void ShardLocator::ask_other_replicas() {
 
 CallId ShardLocator::send_request(const Session& session, const ShardMapRequest& request, bool wait_for_ready,
                                   std::function<void(ShardLocator&, const CallResult&)> handler) {
-  return session.call(kGetShardMapMethod, encode_client_message(request),
-                      {.timeout = std::chrono::milliseconds(request.max_wait_ms) + kRequestTimeout,
-                       .priority = Priority::kHigh,
-                       .wait_for_ready = wait_for_ready},
-                      [weak_self = weak_from_this(), handler = std::move(handler)](const CallResult& result) {
-                        const auto self = weak_self.lock();
-                        if (self && result.status != Status::kClosed) handler(*self, result);
-                      });
+  return session.call(
+      kGetShardMapMethod, encode_client_message(request),
+      {.timeout = std::chrono::milliseconds(request.max_wait_ms) + crpc::detail::kLongPollTimeoutMargin,
+       .priority = Priority::kHigh,
+       .wait_for_ready = wait_for_ready},
+      [weak_self = weak_from_this(), handler = std::move(handler)](const CallResult& result) {
+        const auto self = weak_self.lock();
+        if (self && result.status != Status::kClosed) handler(*self, result);
+      });
 }
 
 void ShardLocator::handle_response(const Address& address, const CallResult& result, bool is_watch) {
@@ -456,6 +513,7 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
         /*requires_silence=*/true);
   }
   record_contact(loop_.get_time());
+  if (entry != replicas_.end()) entry->second.states_service = map->is_serving.has_value();
   const auto shard = std::ranges::find(map->shards, shard_index_, &ShardLocation::shard_index);
   if (shard != map->shards.end()) apply_location(*shard);
   report_failure(Status::kUnavailable, "it has no record of that shard");

@@ -25,11 +25,13 @@ struct StallTag;
 /// unknown or do not answer. All connections of an endpoint to the shard share it.
 class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
  public:
-  /// Its members run inside a callback of the endpoint. All but the first run only during its stall.
+  /// Its members run inside a callback of the endpoint. All but the first two run only during its stall.
   class Listener : public crpc::detail::ListHook<ListenerTag>, public crpc::detail::ListHook<StallTag> {
    public:
     /// The shard has a higher epoch, or another cluster id that ClusterView accepts.
     virtual void handle_new_primary() = 0;
+    /// is_awaiting_service has become false.
+    virtual void handle_end_of_wait() = 0;
     /// Why the shard takes no calls. An empty `reason` means that its primary knows none.
     virtual void set_refusal_reason(Status status, std::string reason) = 0;
     /// The reason of another replica counts only while this returns true: that replica may be cut off or
@@ -39,6 +41,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
     virtual bool is_cut_off() const = 0;
     /// True if the primary answers, however late, and has refused nothing.
     virtual bool is_primary_slow() const = 0;
+    /// True if the primary's latest answer was that it does not serve.
+    virtual bool is_refused() const = 0;
     /// A replica has stated that the shard serves at `location`, which may be of an earlier epoch.
     virtual void handle_serving_location(const ShardLocation& location) = 0;
 
@@ -91,6 +95,12 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   /// epoch. Does nothing if `listener` is stalled already.
   void start_stall(Listener& listener, TimePoint stall_time);
   void end_stall(Listener& listener);
+  /// The primary has just refused a request, because it does not serve.
+  void record_refusal();
+  /// A listener has an open connection, and no stall.
+  void end_outage();
+  /// True while the primary has a request that it answers once it serves, so that other requests are futile.
+  bool is_awaiting_service() const { return location_ && awaited_epoch_ == location_->epoch; }
   /// The shard serves calls. Opens or renews the connections to the backups if that is due.
   void record_use(TimePoint now);
 
@@ -109,6 +119,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
     bool has_failed = false;
     /// False from a request that the replica has not answered or acked until the next response.
     bool is_reachable = true;
+    /// Its latest answer had ShardMap::is_serving.
+    bool states_service = false;
     /// The consecutive watches of this stall that have ended early.
     int early_end_count = 0;
     std::optional<LongWatch> long_watch;
@@ -123,10 +135,14 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   void schedule_step(TimePoint time);
   void cancel_step();
   void run_step();
-  /// Requires a location. A backup that has had no request counts as reachable.
-  bool has_reachable_backup() const;
+  Duration compute_watch_duration(const Address& address) const;
   /// Requires a stalled listener. Returns when it is next due.
   TimePoint watch_shard(TimePoint now);
+  /// These two are parts of watch_shard.
+  TimePoint search_shard(TimePoint now);
+  TimePoint ask_primary(bool is_slow, TimePoint now);
+  /// Updates and returns `is_primary_busy_`. Requires a location.
+  bool check_primary_load();
   void update_watch_share();
   void update_connecting_count();
   /// Cancels each `long_watch` whose report of cut-off listeners is outdated.
@@ -139,6 +155,8 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   void close_silent_connections(TimePoint now);
   void ask_other_replicas();
   void ask_replica(const Address& address, Duration max_wait);
+  /// The request of is_awaiting_service for `epoch` has ended.
+  void finish_service_wait(std::uint64_t epoch);
   /// The request that ask_replica sent at `send_time` has ended. Returns the time until the next, from then.
   Duration compute_request_interval(Replica& replica, TimePoint send_time, Duration max_wait, bool is_ok);
   CallId send_request(const Session& session, const ShardMapRequest& request, bool wait_for_ready,
@@ -161,6 +179,12 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   ControlBudget::Share watch_share_;
   /// When one of `replicas_` last answered that the shard serves.
   TimePoint answer_time_;
+  /// The start of the first stall since the shard last served this endpoint, or TimePoint::max().
+  TimePoint outage_time_ = TimePoint::max();
+  /// An answer of the primary has waited in a long queue since then.
+  bool is_primary_busy_ = false;
+  /// See is_awaiting_service.
+  std::optional<std::uint64_t> awaited_epoch_;
   TimePoint search_time_;
   TimePoint refresh_time_ = TimePoint::max();
   std::size_t search_count_ = 0;

@@ -18,6 +18,8 @@ constexpr Duration kAnsweredStallAge = std::chrono::seconds(1);
 constexpr Duration kUnansweredStallAge = std::chrono::milliseconds(30);
 /// As kAnsweredStallAge, for an opening or a resolution.
 constexpr Duration kAnsweredWaitAge = std::chrono::milliseconds(500);
+/// An unanswered handshake counts as a wait for this long after a call, which may expire before any watch.
+constexpr Duration kMinWaitDuration = std::chrono::milliseconds(100);
 /// A primary whose answer was late may be silent for twice that delay, up to this limit. One that has
 /// postponed a HELLO gets the whole limit.
 constexpr Duration kMaxAnswerGap = std::chrono::milliseconds(500);
@@ -125,6 +127,7 @@ ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::
 
 bool ShardResolver::handle_queue_change(TimePoint now) {
   has_queue_change_ = true;
+  queue_change_time_ = now;
   start_ticks(now);
   // An urgent task precedes the transmission of the new call, so the request needs no datagram of its own.
   if (now >= confirm_time_) [[unlikely]] {
@@ -205,11 +208,7 @@ std::optional<CallError> ShardResolver::explain_queue_timeout() const {
   if (witness_.has_loss()) return kShardRolledBack;
   if (!refusal_reason_.empty()) return CallError{refusal_status_, {}, &refusal_reason_};
   // The core would take these timeouts for an overload, and shed the next calls once the connection is open.
-  const auto has_state = [this](ConnectionState state) {
-    return std::ranges::any_of(connections_,
-                               [state](const auto& entry) { return entry.second.state == state; });
-  };
-  if (has_state(ConnectionState::kUnopened) && !has_state(ConnectionState::kOpen))
+  if (has_connection(ConnectionState::kUnopened) && !has_connection(ConnectionState::kOpen))
     return kConnectionNotOpened;
   return std::nullopt;
 }
@@ -224,7 +223,7 @@ bool ShardResolver::handle_refusal(std::uint64_t connection_id, const Call& call
     Connection& connection = connections_.at(connection_id);
     connection.state = std::max(connection.state, ConnectionState::kRefusing);
     connection.core->find_exchange()->set_admission_paused(true);
-    connect_time_ = std::max(record_failure(now), now + kTickInterval);
+    connect_time_ = std::max(record_failure(now, refusal.error_code), now + kTickInterval);
     set_refusal_reason(Status::kUnavailable, CallResult(refusal).get_error_message());
     return !call.is_completed;
   }
@@ -272,11 +271,20 @@ void ShardResolver::handle_new_primary() {
   if (tick_time_ != TimePoint::max()) schedule_step(TimePoint{});
 }
 
+void ShardResolver::handle_end_of_wait() {
+  if (is_refused_) schedule_step(TimePoint{});
+}
+
 void ShardResolver::set_refusal_reason(Status status, std::string reason) {
   // A seed's timeout must not hide the error in the configuration that another has reported.
   if (!locator_->get_location() && status == Status::kUnavailable && refusal_status_ != status) return;
   refusal_status_ = status;
   refusal_reason_ = std::move(reason);
+}
+
+bool ShardResolver::has_connection(ConnectionState state) const {
+  return std::ranges::any_of(connections_,
+                             [state](const auto& entry) { return entry.second.state == state; });
 }
 
 template <class Predicate>
@@ -354,9 +362,10 @@ void ShardResolver::set_connecting(bool is_connecting) {
     locator_->add_connecting_listeners(is_connecting ? 1 : -1);
 }
 
-TimePoint ShardResolver::record_failure(TimePoint now) {
+TimePoint ShardResolver::record_failure(TimePoint now, std::uint32_t error_code) {
   stall_time_ = std::min(stall_time_, now);
   has_failure_ = true;
+  is_refused_ = error_code == kNotServingErrorCode;
   set_connecting(false);
   schedule_step(TimePoint{});
   return now + locator_->get_budget().scale_tick_interval(std::clamp(
@@ -390,7 +399,7 @@ void ShardResolver::advance_calls(TimePoint now) {
   report_stall(now);
   retained_calls_.queue_repeated_calls();
   if (peer_.queued_count > 0) get_pool().schedule_peer(peer_, now);
-  send_requests(now);
+  if (!is_refused_ || !locator_->is_awaiting_service()) send_requests(now);
   schedule_step(std::min({tick_time_, retained_calls_.get_min_deadline(),
                           connect_time_ > now ? connect_time_ : TimePoint::max()}));
 }
@@ -398,9 +407,18 @@ void ShardResolver::advance_calls(TimePoint now) {
 void ShardResolver::report_stall(TimePoint now) {
   if (stall_time_ > now || awaits_retry_time(peer_.connection)) return locator_->end_stall(*this);
   if (now < watch_time_) return schedule_step(watch_time_);
-  if (is_connecting_ && now < stall_time_ + locator_->get_connecting_delay())  // The delay falls.
+  if (is_connecting_ && now < compute_connecting_watch_time())  // The delay falls.
     return schedule_step(now + std::max(kTickInterval, (now - stall_time_) / 4));
   locator_->start_stall(*this, stall_time_);
+}
+
+// The stall ends soon after its calls have expired, so a later watch would never be sent.
+TimePoint ShardResolver::compute_connecting_watch_time() {
+  if (peer_.queued_count == 0 && !retained_calls_.has_unresolved_calls()) return stall_time_;
+  const TimePoint time = stall_time_ + locator_->get_connecting_delay();
+  if (peer_.ready_sessions.empty()) return time;
+  const DetachedCall& call = *peer_.ready_sessions.front().get_ready_call();
+  return std::min(time, call.submit_time + (call.deadline - call.submit_time) / 2);
 }
 
 void ShardResolver::record_contact() {
@@ -417,9 +435,13 @@ void ShardResolver::run_tick(TimePoint now) {
     stall_time_ = std::min(stall_time_, now);
   } else {
     stall_time_ = TimePoint::max();
-    has_failure_ = false;
+    has_failure_ = is_refused_ = false;
     if (wait_time_ == TimePoint::max()) set_connecting(false);
     if (locator_->get_location()) refusal_reason_.clear();
+    if (has_connection(ConnectionState::kOpen)) {
+      locator_->end_stall(*this);
+      locator_->end_outage();
+    }
   }
   const bool has_calls = std::min(stall_time_, wait_time_) <= now ||
                          peer_.queued_count + retained_calls_.get_delayed_count() > 0 ||
@@ -464,7 +486,9 @@ bool ShardResolver::detect_stall(TimePoint now) {
                         (submit_time == previous_time || previous_time == TimePoint::max());
     has_open_connection |= connection.state == ConnectionState::kOpen && connection.core->takes_new_calls();
   }
-  const bool awaits_connection = peer_.queued_count > 0 && !has_open_connection;
+  const bool has_recent_handshake = peer_.connection != nullptr && peer_.connection->is_awaiting_answer() &&
+                                    now < queue_change_time_ + kMinWaitDuration;
+  const bool awaits_connection = (peer_.queued_count > 0 || has_recent_handshake) && !has_open_connection;
   const bool is_waiting = awaits_connection || retained_calls_.has_unresolved_calls();
   wait_time_ = is_waiting ? std::min(wait_time_, now - kTickInterval) : TimePoint::max();
   return has_stalled_call || (is_waiting && is_wait_overdue(awaits_connection, horizon));
@@ -493,7 +517,7 @@ void ShardResolver::follow_new_primary(TimePoint now) {
   refusal_status_ = Status::kUnavailable;
   refusal_reason_.clear();
   stall_time_ = wait_time_ = TimePoint::max();
-  has_failure_ = false;
+  has_failure_ = is_refused_ = false;
   if (!has_same_address) overdue_time_ = {};
   // The new primary may not serve yet. It gets a tick before the replicas are asked again.
   if (!is_first) watch_time_ = now + kTickInterval;
@@ -506,8 +530,7 @@ void ShardResolver::follow_new_primary(TimePoint now) {
       connection.state = ConnectionState::kDeposed;
     }
   }
-  set_connecting(std::ranges::none_of(
-      connections_, [](const auto& entry) { return entry.second.state == ConnectionState::kOpen; }));
+  set_connecting(!has_connection(ConnectionState::kOpen));
   for (ClientConnection* connection : std::vector(peer_.connections)) {
     if (keeps_handshakes || connection->find_exchange() != nullptr) continue;
     connection->start_retirement();
@@ -580,6 +603,7 @@ CallCallback ShardResolver::make_callback(std::uint64_t connection_id, Connectio
     const auto entry = self->connections_.find(connection_id);
     if (entry == self->connections_.end() || entry->second.request_number != request_number) return;
     self->schedule_step(TimePoint{});
+    if (result.get_error_code() == kNotServingErrorCode) self->locator_->record_refusal();
     handler(entry->second, result);
   };
 }
@@ -653,6 +677,7 @@ void ShardResolver::handle_open_result(std::uint64_t connection_id, Connection& 
     connection.core->find_exchange()->set_success_tracker(
         witness_.add_connection(connection_id, connection.proof, *response, checked_ids));
     connection.state = ConnectionState::kOpen;
+    is_refused_ = false;
     set_tick_time(std::min(tick_time_, loop_.get_time() + kTickInterval));
     connection.replicated_methods = response->replicated_methods;
     // A replica of a release without this field never asks for the watermark.
@@ -663,7 +688,7 @@ void ShardResolver::handle_open_result(std::uint64_t connection_id, Connection& 
     refusal_reason_.clear();
     return locator_->record_opening(*response);
   }
-  connection.request_time = record_failure(loop_.get_time());
+  connection.request_time = record_failure(loop_.get_time(), result.get_error_code());
   if (result.execution != Execution::kNotExecuted) {
     connection.state = ConnectionState::kDeposed;
     connect_time_ = connection.request_time;
@@ -698,7 +723,7 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
     const TimePoint now = loop_.get_time();
     const auto response = decode_client_message<ResolveResponse>(result.response());
     if (!response || response->outcomes.size() > calls.size()) {
-      ended.request_time = record_failure(now);
+      ended.request_time = record_failure(now, result.get_error_code());
       if (result.get_error_code() == kNotServingErrorCode || result.status == Status::kWrongService)
         set_refusal_reason(result.status, result.get_error_message());
       return;

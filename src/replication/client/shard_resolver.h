@@ -42,10 +42,12 @@ class ShardResolver final : public crpc::detail::CallResolver,
   void fail_calls(const CallError& error, TimePoint now) override;
 
   void handle_new_primary() override;
+  void handle_end_of_wait() override;
   void set_refusal_reason(Status status, std::string reason) override;
   bool is_primary_silent() const override;
   bool is_cut_off() const override;
   bool is_primary_slow() const override;
+  bool is_refused() const override { return is_refused_; }
   /// The client does not follow the primary of an earlier epoch. If that commits, the shard was rolled back.
   void handle_serving_location(const ShardLocation& location) override;
 
@@ -79,6 +81,7 @@ class ShardResolver final : public crpc::detail::CallResolver,
   };
 
   crpc::detail::ConnectionPool& get_pool() const { return loop_.get_client().get_connections(); }
+  bool has_connection(ConnectionState state) const;
   /// True if `predicate` holds for a connection to the primary that has calls or resolutions of this peer.
   template <class Predicate>
   bool has_primary_connection(Predicate predicate) const;
@@ -102,6 +105,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
   bool is_wait_overdue(bool awaits_connection, TimePoint horizon) const;
   /// Starts or ends this listener's stall at the locator.
   void report_stall(TimePoint now);
+  /// Returns when a stall without a failure is reported, while the connection is being opened.
+  TimePoint compute_connecting_watch_time();
   void follow_new_primary(TimePoint now);
   /// Ends the connections in kRefusing and kDeposed.
   void end_connections(TimePoint now);
@@ -130,7 +135,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
   CallCallback make_callback(std::uint64_t connection_id, Connection& connection, Handler handler);
 
   /// Starts or continues a stall. Returns the time of the next attempt, which backs off as the stall lasts.
-  TimePoint record_failure(TimePoint now);
+  /// `error_code` is that of the primary's refusal, if there was one.
+  TimePoint record_failure(TimePoint now, std::uint32_t error_code = 0);
 
   crpc::detail::EventLoop& loop_;
   /// It owns this object, and lives while run_step runs.
@@ -154,6 +160,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
   TimePoint connect_time_ = TimePoint::max();
   /// Since when calls have waited for a resolution or for an open connection, or TimePoint::max().
   TimePoint wait_time_ = TimePoint::max();
+  /// Of the latest handle_queue_change.
+  TimePoint queue_change_time_;
   /// The latest of the connections' LossRecovery::get_acked_send_time.
   TimePoint acked_send_time_;
   /// At the delay of its latest answer, the primary's next one is not overdue before this time.
@@ -170,6 +178,8 @@ class ShardResolver final : public crpc::detail::CallResolver,
   bool is_connecting_ = false;
   /// The present stall has had a record_failure.
   bool has_failure_ = false;
+  /// The latest of those had kNotServingErrorCode.
+  bool is_refused_ = false;
   /// Since the latest tick.
   bool has_queue_change_ = false;
   bool has_new_primary_ = false;

@@ -65,8 +65,9 @@ void ShardMapService::handle_request(ServerCall call, const ReplicatedState* sta
                        Status::kWrongService);
   const ClusterId expected_id = request->cluster_id.value_or(0);
   const bool is_other_cluster = expected_id != 0 && expected_id != get_cluster_id();
+  const bool awaits_service = request->awaits_service.value_or(false);
   if (is_other_cluster || request->shard_index != initial_record_.shard_index || request->max_wait_ms == 0 ||
-      !may_wait_ || get_own_location().epoch > request->known_epoch) {
+      !may_wait_ || get_own_location().epoch > request->known_epoch || (awaits_service && is_serving())) {
     const bool has_claims =
         request->claims && state != nullptr && request->shard_index == initial_record_.shard_index;
     return answer_request(
@@ -76,7 +77,8 @@ void ShardMapService::handle_request(ServerCall call, const ReplicatedState* sta
   const std::uint64_t id = ++request_count_;
   const std::uint32_t silent_count =
       request->is_primary_silent ? std::max(request->silent_connection_count.value_or(0), 1U) : 0;
-  waiting_requests_.emplace(id, WaitingRequest{std::move(call), request->known_epoch, silent_count});
+  waiting_requests_.emplace(
+      id, WaitingRequest{std::move(call), request->known_epoch, silent_count, awaits_service});
   endpoint_.schedule_task(
       std::min<Duration>(std::chrono::milliseconds(request->max_wait_ms), kMaxShardMapWait), [this, id] {
         if (auto node = waiting_requests_.extract(id))
@@ -90,13 +92,14 @@ void ShardMapService::poll() {
     serving_.set_location(make_location(*record));
     published_version_ = {record->epoch, record->revision};
   }
-  if (waiting_requests_.empty()) return;
   const Epoch epoch =
       std::max(record != nullptr ? record->epoch : 0, consensus_.get_primary() ? consensus_.get_epoch() : 0);
-  if (std::exchange(announced_epoch_, epoch) == epoch) return;
+  const std::pair state(epoch, is_serving());
+  if (std::exchange(announced_state_, state) == state) return;
   for (auto position = waiting_requests_.begin(); position != waiting_requests_.end();) {
     WaitingRequest& request = position->second;
-    if (request.known_epoch < epoch) answer_request(request.call, initial_record_.shard_index);
+    if (request.known_epoch < epoch || (request.awaits_service && is_serving()))
+      answer_request(request.call, initial_record_.shard_index);
     position = request.call ? std::next(position) : waiting_requests_.erase(position);
   }
 }
@@ -128,6 +131,7 @@ void ShardMapService::answer_request(ServerCall& call, std::uint32_t shard_index
   ShardMap map;
   map.cluster_id = get_cluster_id();
   map.findings = std::move(findings);
+  map.is_serving = is_serving();
   map.shard_count = initial_record_.shard_count;
   for (const ShardRecord& record : records_) {
     if (shard_index == kAllShards || shard_index == record.shard_index)

@@ -20,8 +20,8 @@ class ShardMapService {
 
   /// The handler of kGetShardMapMethod. `state` is null while a snapshot job has it.
   void handle_request(ServerCall call, const ReplicatedState* state);
-  /// Publishes the shard's location, and answers the requests that waited for a higher epoch. Call it on each
-  /// turn.
+  /// Publishes the shard's location, and answers the requests that waited for a higher epoch or for this
+  /// replica to serve. Call it on each turn.
   void poll();
   /// Answers all requests, now and later, without a wait.
   void stop_waiting();
@@ -32,6 +32,7 @@ class ShardMapService {
  private:
   ClusterId get_cluster_id() const;
   ShardLocation get_own_location() const;
+  bool is_serving() const { return serving_.get_period() != kNotServing; }
   void answer_request(ServerCall& call, std::uint32_t shard_index, std::vector<ClaimFinding> findings = {});
   /// Starts to read the records of the other shards, unless they are recent.
   void refresh_records();
@@ -40,6 +41,7 @@ class ShardMapService {
     ServerCall call;
     Epoch known_epoch;
     std::uint32_t silent_connection_count;
+    bool awaits_service;
   };
 
   const std::string service_;
@@ -52,8 +54,8 @@ class ShardMapService {
   const std::shared_ptr<LogMailbox> mailbox_;
 
   TimePoint next_refresh_time_;
-  /// That of get_own_location at the last poll.
-  Epoch announced_epoch_ = 0;
+  /// The epoch of get_own_location, and is_serving, at the last poll.
+  std::pair<Epoch, bool> announced_state_;
   /// The epoch and revision of the record at the latest ServingState::set_location.
   std::pair<Epoch, std::uint64_t> published_version_;
   std::map<std::uint64_t, WaitingRequest> waiting_requests_;

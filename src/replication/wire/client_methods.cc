@@ -15,7 +15,8 @@ static auto tie_fields(FieldOrder, ClaimFinding& value) {
 }
 static auto tie_fields(FieldOrder, ShardMapRequest& value) {
   return std::tie(value.service, value.shard_index, value.known_epoch, value.max_wait_ms,
-                  value.is_primary_silent, value.cluster_id, value.claims, value.silent_connection_count);
+                  value.is_primary_silent, value.cluster_id, value.claims, value.silent_connection_count,
+                  value.awaits_service);
 }
 static auto tie_fields(FieldOrder, ShardLocation& value) {
   return std::tie(value.shard_index, value.epoch, value.revision, value.primary, value.replicas);
@@ -25,7 +26,7 @@ static auto tie_fields(FieldOrder, ShardMapIdentity& value) {
 }
 static auto tie_fields(FieldOrder, ShardMap& value) {
   return std::tie(value.cluster_id, value.shard_count, value.shards, value.refusal_reason, value.identity,
-                  value.findings);
+                  value.findings, value.is_serving);
 }
 static auto tie_fields(FieldOrder, OpenRequest& value) {
   return std::tie(value.secret, value.max_response_bytes, value.cluster_id, value.claims);

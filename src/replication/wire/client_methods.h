@@ -88,6 +88,8 @@ struct ShardMapRequest {
   TailField<std::vector<CommitClaim>> claims{};
   /// For how many of the client's connections `is_primary_silent` is true. Without it, one.
   TailField<std::uint32_t> silent_connection_count{};
+  /// The replica also answers once it accepts calls. One that states no ShardMap::is_serving ignores it.
+  TailField<bool> awaits_service{};
 };
 
 struct ShardLocation {
@@ -125,6 +127,8 @@ struct ShardMap {
   std::string refusal_reason;
   TailField<ShardMapIdentity> identity{};
   TailField<std::vector<ClaimFinding>> findings{};
+  /// The replica that answers is a primary that accepts calls.
+  TailField<bool> is_serving{};
 };
 
 struct OpenRequest {

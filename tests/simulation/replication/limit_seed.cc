@@ -334,17 +334,21 @@ class LimitScenario {
   void check_outcomes(const std::vector<CallRecord>& calls, TimePoint begin, TimePoint end) {
     double call_count = 0;
     double ok_count = 0;
+    double failure_count = 0;
     double unknown_count = 0;
     for (const CallRecord& call : calls) {
-      if (call.submit_time < begin || call.deadline > end || call.completions.empty()) continue;
-      ++call_count;
+      call_count += call.submit_time >= begin && call.submit_time < end;
+      if (call.completions.empty() || call.completions.front().time < begin ||
+          call.completions.front().time >= end)
+        continue;
       ok_count += call.completions.front().status == Status::kOk;
+      failure_count += call.completions.front().status != Status::kOk;
       unknown_count += call.completions.front().execution == Execution::kUnknown;
     }
     const bool is_slowed = impairment_ == Impairment::kSlowReplica || impairment_ == Impairment::kSlowBackups;
     const double load = load_ * (is_slowed ? 5 : 1);
-    const double min_ok_share = load <= 0.5 ? 0.99 : std::min(1.0, 1 / load) * 0.6;
-    if (ok_count < min_ok_share * call_count)
+    const double min_ok_share = std::min(1.0, 1 / load) * 0.6;
+    if (load <= 0.5 ? failure_count > 0.01 * call_count : ok_count < min_ok_share * call_count)
       report(fmt::format("goodput: {} of {} calls at a load of {}", ok_count, call_count, load_));
     if (unknown_count > 0.1 * call_count)
       report(fmt::format("unknown: {} of {} calls at a load of {}", unknown_count, call_count, load_));

@@ -129,5 +129,38 @@ TEST_F(ShardedTest, DeadShardsDoNotDelayTheWatchOfANewConnection) {
   EXPECT_LE((simulation_.get_time() - crash_time) / 1ms, 100);
 }
 
+// See journal/bugs/former-replica-delays-search.md.
+TEST_F(ShardedTest, ClientWithManyWatchesFindsMovedReplicasWithinFiveSeconds) {
+  constexpr std::uint32_t kDeadShardCount = 600;
+  start_cluster({.replica = {.election_timeout = 100ms}, .shard_count = 2});
+  const Session session = open_session().get_shard(1);
+  expect_success(submit_command(session));
+  Node& dead_seed = simulation_.add_client();
+  dead_seed.crash();
+  const ShardedSession dead_shards(client_.get_endpoint(), dead_seed.get_address(), "other",
+                                   {.shard_count = kDeadShardCount});
+  std::vector<Session> dead_sessions;
+  for (std::uint32_t index = 0; index < kDeadShardCount; ++index)
+    submit_command(dead_sessions.emplace_back(dead_shards.get_shard(index)), {.timeout = 100s});
+
+  // This backup never learns of the move, so it keeps answering with the first record.
+  testing::Machine& former_machine = get_machines().get_machine(1, 2);
+  former_machine.set_store_reachable(false);
+  const auto isolate_from = [&](testing::Machine& machine) {
+    simulation_.partition_nodes(former_machine.get_node(), machine.get_node());
+  };
+  for (const std::size_t index : {0, 1}) isolate_from(get_machines().get_machine(1, index));
+  for (const std::size_t index : {2, 1, 0}) {
+    Node& old_node = get_machines().get_machine(1, index).get_node();
+    isolate_from(get_machines().replace_machine(1, index));
+    wait_until_healthy();
+    if (index != 2) old_node.crash();
+  }
+  const TimePoint start_time = simulation_.get_time();
+  expect_success(submit_command(session, {.timeout = 60s}));
+  const std::int64_t latency_ms = (simulation_.get_time() - start_time) / 1ms;
+  EXPECT_LT(latency_ms, 5000);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test

@@ -283,5 +283,36 @@ TEST_F(LongWatchTest, OnlyALastingLossOfThePrimaryAloneCausesAHandover) {
   EXPECT_TRUE(causes_handover({&get_primary()}, 1200ms));
 }
 
+class UnconnectedClientTest : public ShardedTest {
+ protected:
+  /// Returns the sessions of a client that knows the former primaries, which have stopped, and no connection.
+  std::vector<Session> open_outdated_sessions(std::uint32_t shard_count) {
+    start_cluster({.shard_count = shard_count});
+    const ShardedSession shards = open_session();
+    std::vector<Session> sessions;
+    for (std::uint32_t index = 0; index < shard_count; ++index) {
+      sessions.push_back(shards.get_shard(index));
+      get_machines().find_primary(index)->get_node().crash();
+    }
+    simulation_.run_for(500ms);
+    return sessions;
+  }
+};
+
+// See journal/bugs/unconnected-client-never-watches.md.
+TEST_F(UnconnectedClientTest, CallThatExpiresBeforeAStallFindsTheNewPrimaryForTheNext) {
+  const Session session = open_outdated_sessions(1).front();
+  EXPECT_EQ(wait_for_result(submit_command(session, {.timeout = 5ms}).result).status, Status::kTimeout);
+  simulation_.run_for(100ms);
+  expect_success(submit_command(session, {.timeout = 5ms}));
+}
+
+TEST_F(UnconnectedClientTest, CallsToManyDeadPrimariesDoNotPostponeEachOthersWatches) {
+  std::vector<const TrackedCall*> calls;
+  for (const Session& session : open_outdated_sessions(30))
+    calls.push_back(&submit_command(session, {.timeout = 200ms}));
+  for (const TrackedCall* call : calls) expect_success(*call);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test
