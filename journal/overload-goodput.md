@@ -17,6 +17,9 @@ The same intervals were the untraced reason why transfers [moved at 10 MB/s](bug
 
 With 300 KB, the transfers' share of 250 MB/s is the limit: it carries 833 calls/s. The test's 850 holds on its own seed, and on 16 of 20 others. Not counting the wait behind those handlers gave 917 calls/s, but still 834 at worst of 24 seeds, and was not kept.
 
+Those low seeds ended when a connection with a [spare rate](bugs/slow-readers.md#they-also-got-that-client-refused) was no longer refused for the server's backlog. The worst of 80 seeds rose from 808 to 884 calls/s,
+and the median stayed at 896. The test is `FewClientsWithLargeResponsesKeepTheGoodputWithEverySeed`.
+
 ## Admission followed its own refusals down
 
 **Problem.** Responses of 30 KB on a path of 10 ms kept 559 of 960 calls/s.

@@ -150,7 +150,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Congestion control did not limit deferred or withheld responses](deferred-responses-overflow-queue.md)
 - [The responses of deferred large requests took every slot](deferred-responses-take-all-slots.md)
 - [After a spike of large responses, a retrying session failed every call](expired-pulls-go-first.md)
-- [Dozens of clients that overload a link with 4 MB responses lose goodput (open)](overloaded-large-responses.md)
+- [Dozens of clients that overloaded a link with 4 MB responses lost goodput](overloaded-large-responses.md)
 - [Heavy loss collapses the goodput, and a session stays with a lossy server (half open)](heavy-loss.md)
 - [Unrelated open calls disable the copies of a fan-out](fan-out-beside-pending-calls.md)
 - [Fast requests lifted the limit of large responses, and failed with them](fast-requests-disable-response-limit.md)
@@ -330,7 +330,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Deferred probes kept calls on a blocked connection](deferred-probes-delay-stuck-verdict.md)
 - [`exit` in a callback hung while another thread waited for the caller](exit-waits-for-blocked-thread.md)
 - [One long call reset a busy connection](false-poll-stall.md)
-- [Open: lone 4 MB calls were refused for 4 s beside a hung thread](hang-recovery-under-cpu-shortage.md)
+- [Partly open: lone 4 MB calls were refused for 4 s beside a hung thread](hang-recovery-under-cpu-shortage.md)
 - [One hung handler left other calls unknown](hung-call-loses-resolutions.md)
 - [Hung handlers blocked a session far beyond twice `give_up_timeout`](hung-slots-never-freed.md)
 - [A pause of the whole server counted as a stuck thread](pause-counts-as-stuck-thread.md)

@@ -1,4 +1,4 @@
-# Open: lone 4 MB calls were refused for 4 s beside a hung thread
+# Partly open: lone 4 MB calls were refused for 4 s beside a hung thread
 
 **Found by** a model reviewer, with `tests/chaos/run hang --seed 2` on 3 cores of a loaded machine. The scenario is made for up to 8.
 
@@ -43,6 +43,26 @@ Each thread runs for 3 ms and then waits for its CPU, and one client makes one c
 | 12 ms | 0.45 s | 1.7 s | 46 succeed alone; beside the small calls, all 11 time out |
 | 24 ms | 1.5 s | 3.1 s | 11 of 15 succeed alone; beside the small calls, none |
 
-The probable cause is that a transfer keeps at most three GSO batches in flight beside small calls, and each round trip waits
-for two CPUs. That is a rule of congestion control, and was not changed. No call was refused in this model, so it does not
-explain the refusals. The test is `LoneTransferSucceedsBesideSmallCallsOnAHostShortOfCpuTime`.
+**Cause.** The guess was the limit of three GSO batches beside small calls. A trace showed a lower one first: the window for the server's queue took each wait for a CPU for a queue, and stayed at its minimum of 90 KB.
+
+**Fix.** Both limits now allow 100 MB/s times the hosts' delay, up to 1 MB for all transfers together. Handling that much takes a small part of the delay, so it cannot enlarge itself.
+
+| Seeds 1 to 4, a timeout of 1 s, 5 s | Successes | Failures |
+|---|---|---|
+| Before, or with only a higher limit of batches | 0 | 16 |
+| Only a larger window for the server's queue | 15 | 5 |
+| Both, seeds 1 to 6 | 36 | 4 |
+
+The small calls' p99 was 110 to 138 ms before, and 98 to 147 ms after. The test is `LoneTransferSucceedsBesideSmallCallsOnAHostShortOfCpuTime`.
+
+**Open.** Those four failures are each a connection's first call, which needs about 1 s while its window grows. The test is `FirstTransferSucceedsBesideSmallCallsWithEverySeed`.
+
+## Why `overload-drain` recovers late
+
+The records of two runs, and a trace of the windows in one, show three parts.
+
+1. During the overload, the "lone" workload has 16 calls of 4 MB outstanding. It issues no new call until all have ended, so its recovery is the time to move 64 MB.
+2. A transfer moves 5 to 25 MB/s there. Its datagrams wait for 100 to 500 us in the harness's relay, which also carries the small calls, and it keeps only 1 to 4 KB in that queue.
+   That is the congestion law: transfers yield to any queue in the network, because small calls wait behind them. It was not changed.
+3. Some of those calls timed out, so the connection counted as late, and further calls were refused for the other connections' backlog. A call that needs at most a quarter of its connection's
+   [own rate](slow-readers.md#they-also-got-that-client-refused) is now admitted.

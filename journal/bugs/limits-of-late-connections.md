@@ -72,6 +72,9 @@ With 370 clients that each make one call in eight timeouts, a link at twice its 
 
 Recovery ranks above goodput, so the limit stays at four.
 
+**Since [a later fix](overloaded-large-responses.md),** a late connection is limited again when it returns, and the 370 clients keep 67% instead of 54%. What remains is the first call of each client, and the call after a success.
+Limiting first calls too gives 95%, but the server cannot tell such a client from one with its own link.
+
 **Wrong guess.** Jain indices of 0.37 and 0.50 on those seeds looked like starvation. A client finishes only about one call in the measured interval, and equal Poisson shares with a mean of 1 give 0.5.
 
 **Test.** `KnownIssue.TransfersOfManyRareCallersKeepTheLinkUseful`.

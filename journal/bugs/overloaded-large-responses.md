@@ -1,14 +1,23 @@
-# Dozens of clients that overload a link with 4 MB responses lose goodput (open)
+# Dozens of clients that overloaded a link with 4 MB responses lost goodput
 
-**Found by** a model tester, on real processes. It is a regression.
+**Found by** a model tester, on real processes. It was a regression.
 
-**Symptom.** A few dozen clients overload 1 Gbit/s with 4 MB responses. Finished transfers filled 55 to 63% of the link, against 82 to 84% at 5dc1139, in three alternating runs.
-Later single runs showed a gap only with short timeouts: at 200 ms, 48 and 64 clients got 66 and 62%, against 81 and 75%. At 500 ms or 1 s, this version was level or ahead.
-In virtual time, with a timeout of 150 ms, 80 clients get 49 to 64% on six seeds, and 4 clients with the same load 86 to 89%.
+**Symptom.** A few dozen clients overloaded 1 Gbit/s with 4 MB responses. Finished transfers filled 55 to 63% of the link, against 82 to 84% at 5dc1139, in three alternating runs. Only timeouts of about 200 ms showed the gap.
 
-**Cause.** Not traced or bisected. It is probably that [a late connection's limit ends too early](limits-of-late-connections.md#it-ends-too-early): each of those clients calls less than once in four timeouts,
-and 48 clients in closed loops keep over 80%.
+**Cause.** [Grants](../transfer-grants.md) replaced a state of the whole link by a limit per late connection, which lasts four timeouts. Each of these clients calls less often, so its limit had run out before its next call.
+That call was admitted, and used the link until it was paused or timed out. No commit was bisected; the variants below confirm the cause.
 
-**No fix was tried yet.**
+**Fix.** A connection whose latest transfer did not finish is limited again if it calls while the overload lasts. The conditions are those that renew any limit, so refusals end as soon after an overload as before.
 
-**Test.** `DozensOfClientsWithOverloaded4MegabyteResponsesKeepTheLinkUseful`, an expected failure.
+| Virtual time, seeds 1 to 4: share of the link | 80 clients, 150 ms | 48 clients, 200 ms | 64 clients, 200 ms, twice the capacity | [370 rare callers](limits-of-late-connections.md#it-ends-too-early) |
+|---|---|---|---|---|
+| Before | 49 to 64% | 74 to 77% | 67 to 72% | 54% |
+| **Connections that were late** | **72 to 84%** | **77 to 87%** | **74 to 84%** | **67%** |
+| Also those without an earlier transfer | 72 to 75% | 81 to 89% | 72 to 84% | 95% |
+| All that lack a [spare rate](slow-readers.md#they-also-got-that-client-refused) | 82 to 91% | 86 to 92% | 86 to 89% | 97% |
+
+The last two rows were not kept. They refuse a client that was never late, and may have its own link, because of the backlog of slow readers. One client must not starve another, and that ranks above goodput.
+
+**Cost.** 2 bytes per connection.
+
+**Test.** `SharedLinkOverload.DozensOfClientsWithOverloaded4MegabyteResponsesKeepTheLinkUseful`. Seed 2 would miss its limit of 75%.

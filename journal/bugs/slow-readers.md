@@ -27,3 +27,33 @@ probes and refusals for short timeouts it missed on 2 of 30, and with the server
 **Limit.** Flows of just over 1 MB/s that take a tenth of the thread still bring a faster one down to their rate.
 
 **Test.** `SlowReaders.DoNotThrottleATransferOnAnotherLink`.
+
+## They also got that client refused
+
+**Found by** a model tester, with the script `slow-readers-starve-client`. Now and then a healthy client finished one call, and then only got `server_overloaded`. It showed in 2 of 5 runs, both on a loaded host.
+With 300 slow clients instead of 200, it showed for 8 of 12 healthy clients, and the server's statistics gave the cause: its memory was full.
+
+**Causes.**
+
+1. Slow readers keep all of `max_server_memory_bytes`, and take back each part that one of them frees. The share per client does not help, because each holds one response.
+2. One refusal for memory, one timeout or one cancellation made a connection count as late. Its calls were then compared with the whole server's backlog, which was behind another link, and seconds long.
+   Each refused call renewed that limit, for up to 64 of the slow readers' timeouts.
+
+**Fix.** The server remembers each connection's rate in its latest transfer, without stalls of over an eighth of the timeout.
+
+- A call that needs at most a quarter of that rate is not refused for the backlog. Nor is a connection's first transfer, if another one has twice its timeout.
+- A connection is slow below 10 MB/s, or if it has no rate yet and a timeout above 2 s. Once another one finds the memory nearly full, slow ones leave an eighth of it free, until half of the memory is.
+
+| Virtual time, responses in the third second, of 29 | Before | After |
+|---|---|---|
+| The memory is full | 0 | 28 |
+| The healthy client was paused for 1.2 s | 1 | 29 |
+
+**Failed attempts.** Exempting every connection without a rate let clients that had found no memory repeat an overload (`ClientsThatFoundNoMemoryDoNotRepeatTheOverload`). Counting only measured connections as slow starved the healthy client
+for the 5 s in which the others filled the memory. Keeping the eighth free at all times refused calls that fit, and failed three tests.
+
+**Cost.** 4 bytes per connection. While the memory is contended, slow clients get 13/16 of it instead of 15/16.
+
+**Limits.** A fast client is refused until slow ones have freed enough, which took under 1 s above. With a timeout above 2 s, it competes with them as an equal until its first transfer.
+
+**Tests.** `SlowReaderAdmission.*`.

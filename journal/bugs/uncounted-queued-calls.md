@@ -34,3 +34,5 @@ the test and change nothing.
 
 That test needs a queued chunk and a call to another server that together exceed the limit, so it could pass only if the call displaced the chunk. A stream would then wait behind another server's backlog until it breaks, which is
 [an earlier bug](dead-server-overfills-queue.md), to save no memory. Displacement was not built.
+
+`OldestMessagesLeaveSpaceForSmallCalls` also requires 120,001 queued bytes after the very steps for which the open test allows 100,000. Any fix must first give up that test, or leave the chunk out of the metric.

@@ -17,15 +17,6 @@ TEST(KnownIssue, UploadsAddUnder500MicrosecondsWithEverySeed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(added_p99, 500us), "added_p99");
 }
 
-// About an eighth of the seeds miss the limit.
-TEST(KnownIssue, FewClientsWithLargeResponsesKeepTheGoodputWithEverySeed) {
-  double goodput = 1000;
-  for (std::uint64_t seed = 1; seed <= 60 && goodput > 850; ++seed)
-    goodput = measure_goodput_of_few_clients(300'000, seed);
-  ASSERT_GT(goodput, 750);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 850), "goodput");
-}
-
 // The link carries 23 requests per timeout, and each client makes one call in 8 timeouts.
 TEST(KnownIssue, TransfersOfManyRareCallersKeepTheLinkUseful) {
   const auto compute_goodput_fraction = [](int peer_count) {
@@ -36,8 +27,8 @@ TEST(KnownIssue, TransfersOfManyRareCallersKeepTheLinkUseful) {
   };
   ASSERT_GT(compute_goodput_fraction(20), 0.8);
   const double goodput_fraction = compute_goodput_fraction(370);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput_fraction, 0.8) << "limits expire between a client's calls",
-                          "limits expire between a client's calls");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput_fraction, 0.8) << "each client's first call is admitted",
+                          "each client's first call is admitted");
 }
 
 }  // namespace

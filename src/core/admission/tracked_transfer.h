@@ -9,8 +9,23 @@ namespace crpc::detail {
 
 /// What admission control knows about the transfers of one connection.
 struct ConnectionTransfers {
+  /// The latest request or response that has left its backlog.
+  struct Latest {
+    /// Zero until one has moved.
+    std::uint8_t rate_code = 0;
+    bool is_unfinished = false;
+  };
+
+  /// True if a further message needs at most kMaxAdmissionLoad of the rate of `latest`. The server's backlog
+  /// is then no reason to refuse it, because that may be behind other links.
+  bool has_spare_rate(Latest latest, std::size_t byte_count, Duration time_remaining) const;
+  /// True if the messages of a new call may stay in memory for seconds.
+  bool is_slow(Duration time_remaining) const;
+
   /// Those that count in a TransferBacklog.
   std::uint16_t active_count = 0;
+  Latest request;
+  Latest response;
 };
 
 /// For how long the client needs the large messages of a call.
@@ -71,6 +86,9 @@ class TrackedTransfer
   bool is_paused_ = false;
   /// The bytes up to here count as progress of the backlog.
   std::size_t reported_offset_ = 0;
+  /// When `reported_offset_` was set, and the time until then without the stalls.
+  TimePoint report_time_;
+  Duration transfer_duration_{};
 };
 
 /// Orders the transfers of one endpoint by expiry time. A transfer leaves it when it is destroyed.

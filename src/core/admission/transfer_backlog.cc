@@ -15,8 +15,6 @@ constexpr double kMinPauseLoad = 1.5;
 constexpr double kRateMargin = 1.2;
 /// A connection is granted at most this multiple of its own rate, so a slow or stalled one displaces none.
 constexpr double kMaxRateGain = 8;
-/// Equal shares then take about 40% of the time remaining, because later transfers slow earlier ones.
-constexpr double kMaxAdmissionLoad = 0.25;
 /// Fewer bytes take only a round trip or two, as a pause does.
 constexpr std::size_t kMinPausedBytes = 2 * kMaxShortTransferBytes;
 /// A connection counts as late for this many timeouts.
@@ -35,10 +33,21 @@ bool TransferBacklog::admit_transfer(const NewTransfer& transfer, TimePoint now)
   if (now >= limit_end_time_.load(std::memory_order_relaxed)) return true;
   const std::lock_guard lock(mutex_);
   advance_time(now);
+  // The limit of a connection that calls rarely has run out before its next call.
+  if (transfer.was_late && is_overload_lasting(late_throughput_, now)) {
+    if (Flow& flow = flows_[transfer.connection_id]; now >= flow.limit_end_time) {
+      flow.late_throughput = late_throughput_;
+      renew_limit(flow, now);
+    }
+  }
   const auto position = flows_.find(transfer.connection_id);
   if (is_mostly_idle_ || position == flows_.end() || now >= position->second.limit_end_time) return true;
   Flow& flow = position->second;
   if (transfer.is_shed_by_client && flow.transfer_count == entries_.size()) return true;
+  // Its shorter timeout would keep it out for as long as the others keep their backlog.
+  if (transfer.is_first && flow.transfer_count == 0 && !entries_.empty() &&
+      2 * transfer.time_remaining < entries_.rbegin()->second.timeout)
+    return true;
   auto backlog_bytes = static_cast<std::size_t>(std::max(granted_rate_, 0.0) *
                                                 (median_timeout_ / std::chrono::duration<double>(1)));
   // Short transfers never pause, so the rates that a few need near their deadlines would refuse all others.
@@ -48,12 +57,7 @@ bool TransferBacklog::admit_transfer(const NewTransfer& transfer, TimePoint now)
     backlog_bytes = std::min(backlog_bytes, (flows_.size() - 1) * transfer.message_bytes);
   backlog_bytes += transfer.pending_bytes;
   const double throughput = get_max_throughput();
-  // The limit runs out if the throughput falls: the overload has ended, or the connections share no
-  // bottleneck. It also does if most are not late, because they would starve this one.
-  if (2 * throughput >= flow.late_throughput && 2 * late_flow_count_ > flows_.size() &&
-      now - late_time_ < static_cast<int>(std::min(late_flow_count_ - 1, kMaxRenewalCount)) *
-                             kLimitTimeoutCount * median_timeout_)
-    renew_limit(flow, now);
+  if (is_overload_lasting(flow.late_throughput, now)) renew_limit(flow, now);
   return backlog_bytes < transfer.message_bytes ||
          compute_byte_rate(backlog_bytes + transfer.message_bytes, transfer.time_remaining) <=
              kMaxAdmissionLoad * throughput;
@@ -111,9 +115,17 @@ double TransferBacklog::get_max_throughput() const {
   return std::max(throughput_, compute_byte_rate(sample_bytes_, median_timeout_ / kSamplesPerTimeout));
 }
 
+// Limits run out if the throughput falls: the overload has ended, or the connections share no bottleneck.
+// They also do if most connections are not late, because those would starve the others.
+bool TransferBacklog::is_overload_lasting(double late_throughput, TimePoint now) const {
+  return 2 * get_max_throughput() >= late_throughput && 2 * late_flow_count_ > flows_.size() &&
+         now - late_time_ < static_cast<int>(std::min(late_flow_count_ - 1, kMaxRenewalCount)) *
+                                kLimitTimeoutCount * median_timeout_;
+}
+
 void TransferBacklog::limit_flow(Flow& flow, TimePoint now) {
   late_time_ = std::max(late_time_, now);
-  flow.late_throughput = throughput_;
+  flow.late_throughput = late_throughput_ = throughput_;
   renew_limit(flow, now);
 }
 

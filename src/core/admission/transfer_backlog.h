@@ -11,6 +11,9 @@ namespace crpc::detail {
 
 /// A shorter transfer is not worth the backlog's lock. Only its client sheds it.
 inline constexpr std::size_t kMinTrackedTransferBytes = std::size_t{16} << 10;
+/// The part of the throughput up to which late connections are admitted. Equal shares then take about 40% of
+/// the time remaining, because later transfers slow earlier ones.
+inline constexpr double kMaxAdmissionLoad = 0.25;
 
 /// The transfers of a whole server in one direction. Thread-safe; rates are in bytes per second.
 ///
@@ -32,6 +35,10 @@ class TransferBacklog {
     Duration time_remaining;
     /// True for a request: a client that has the link to itself sheds its own queue, by priority.
     bool is_shed_by_client;
+    /// The connection has not shown its rate yet.
+    bool is_first = false;
+    /// Its previous transfer did not finish.
+    bool was_late = false;
   };
 
   bool admit_transfer(const NewTransfer& transfer, TimePoint now);
@@ -70,6 +77,7 @@ class TransferBacklog {
   // These require the lock.
   /// The current sample may already show more than `throughput_`, and can last for seconds.
   double get_max_throughput() const;
+  bool is_overload_lasting(double late_throughput, TimePoint now) const;
   void limit_flow(Flow& flow, TimePoint now);
   void renew_limit(Flow& flow, TimePoint now);
   void set_granted_rate(Entry& entry, double rate);
@@ -84,8 +92,9 @@ class TransferBacklog {
   EntryMap entries_;
   std::map<std::uint64_t, Flow> flows_;
   Duration median_timeout_ = std::chrono::seconds(1);
-  /// When a transfer was last late, or found no memory.
+  /// When a transfer was last late or found no memory, and the throughput then.
   TimePoint late_time_;
+  double late_throughput_ = 0;
   TimePoint update_time_;
   TimePoint sample_start_time_;
   Duration idle_duration_{};

@@ -138,6 +138,7 @@ void CongestionController::restart_flow(const AckSample& sample) {
 }
 
 void CongestionController::set_socket_queue_limit(double byte_count) {
+  byte_count = std::max(byte_count, share_.fraction * compute_stalled_host_bytes(smoothed_host_delay_));
   if (std::exchange(socket_queue_limit_, byte_count) == byte_count) return;
   window_ = std::min(window_, byte_count + path_bytes_);
   publish_window();
@@ -472,7 +473,8 @@ void CongestionController::scale_rate(double factor, double max_ack_gap) {
 void CongestionController::update_server_window(int client_count) {
   const double delay = to_microseconds(round_.ack_delay_sum) / round_.sample_count;
   // If the link has more senders than the server has clients, the replies of many servers share it.
-  const double bulk_window = kMinBulkServerWindow * std::min(1.0, share_.fraction * client_count);
+  const double bulk_window = std::max(kMinBulkServerWindow * std::min(1.0, share_.fraction * client_count),
+                                      share_.fraction * compute_stalled_host_bytes(smoothed_host_delay_));
   const double min_window =
       std::max(2 * kDatagramBytes, traffic_class_ == TrafficClass::kBulk ? bulk_window : 0);
   const double free_bytes = share_.rate * std::max(kServerDelayTarget, base_rtt_) - rate_ * delay;

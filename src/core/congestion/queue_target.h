@@ -15,6 +15,14 @@ inline constexpr double kIncastShare = 0.08;
 /// A flow sends this much of its pacing rate at once. The delay of such a burst is no queue.
 inline constexpr double kBurstTime = 20;
 
+/// Returns what transfers may keep in the socket of a host that delays each datagram by `host_delay`, as
+/// while it waits for a CPU. Handling that much takes a small part of the delay, so it cannot enlarge itself.
+inline double compute_stalled_host_bytes(double host_delay) {
+  constexpr double kRate = 100;
+  constexpr double kMaxBytes = 1e6;
+  return std::min(kRate * host_delay, kMaxBytes);
+}
+
 /// A flow's part of its link.
 struct LinkShare {
   /// One over the effective number of cwnd-limited flows.

@@ -56,11 +56,21 @@ RefusalReason AdmissionController::check_link(const ServerConnection& connection
   constexpr int kQueuePassCount = 16;
   time_remaining -= kQueuePassCount * (now_ - arrival_time_);
   const auto admit_message = [&](TransferBacklog& backlog, std::size_t message_bytes,
-                                 std::size_t pending_bytes, bool is_shed_by_client) {
-    if (message_bytes < kMinTrackedTransferBytes) return true;
+                                 std::size_t pending_bytes, bool is_request) {
+    const ConnectionTransfers& transfers = connection.transfers;
+    const ConnectionTransfers::Latest latest = is_request ? transfers.request : transfers.response;
+    if (message_bytes < kMinTrackedTransferBytes ||
+        transfers.has_spare_rate(latest, message_bytes + pending_bytes, time_remaining))
+      return true;
     // Each direction counts the whole time. A part of it would starve a call beside one-way transfers.
-    return backlog.admit_transfer(
-        {connection.id, message_bytes, pending_bytes, time_remaining, is_shed_by_client}, now_);
+    return backlog.admit_transfer({.connection_id = connection.id,
+                                   .message_bytes = message_bytes,
+                                   .pending_bytes = pending_bytes,
+                                   .time_remaining = time_remaining,
+                                   .is_shed_by_client = is_request,
+                                   .is_first = latest.rate_code == 0,
+                                   .was_late = latest.is_unfinished},
+                                  now_);
   };
   return admit_message(shared_state_.pushes, request_bytes, 0, true) &&
                  admit_message(shared_state_.pulls, response_bytes,

@@ -122,11 +122,13 @@ inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {
 }
 
 inline bool CallDispatcher::has_memory(MethodId method, const RegisteredMethod& target,
-                                       std::size_t request_bytes) const {
+                                       const CallParameters& parameters, std::size_t request_bytes) const {
   return memory_.has_room({.client_id = get_connection().client_id,
                            .method = method,
                            .byte_count = request_bytes + target.reserved_response_bytes,
-                           .is_new_call = true});
+                           .is_new_call = true,
+                           .is_slow = memory_.has_large_messages() &&
+                                      get_connection().transfers.is_slow(parameters.get_remaining_time())});
 }
 
 [[gnu::always_inline]] inline RefusalReason CallDispatcher::check_admission(MethodId method,
@@ -143,7 +145,7 @@ inline bool CallDispatcher::has_memory(MethodId method, const RegisteredMethod& 
   if (target == nullptr) return RefusalReason::kUnknownMethod;
   if (is_at_deferral_limit(method)) return RefusalReason::kDeferredCallLimit;
   if (count_affordable_calls(method) == 0) return RefusalReason::kMemoryLimit;
-  if (!has_memory(method, *target, push != nullptr ? count_charged_bytes(*push) : 0)) {
+  if (!has_memory(method, *target, parameters, push != nullptr ? count_charged_bytes(*push) : 0)) {
     const bool is_request = request_bytes > get_connection().channel.get_small_message_limit();
     admission_.record_memory_refusal(get_connection(), is_request);
     return is_request ? RefusalReason::kMemoryLimit : RefusalReason::kResponseMemoryLimit;
@@ -160,7 +162,7 @@ inline bool CallDispatcher::has_memory(MethodId method, const RegisteredMethod& 
 [[gnu::always_inline]] inline bool CallDispatcher::admit_after_deferral(RegisteredMethod& target,
                                                                         const CallParameters& parameters) {
   return call_.continue_after_deferral() && !is_at_deferral_limit(get_method(parameters)) &&
-         has_memory(get_method(parameters), target) &&
+         has_memory(get_method(parameters), target, parameters) &&
          target.admit_deferred_call(get_connection().id, parameters.get_remaining_time(),
                                     admission_.get_time());
 }

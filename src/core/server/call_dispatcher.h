@@ -79,7 +79,8 @@ class CallDispatcher {
   RefusalReason check_admission(MethodId method, RegisteredMethod* target, const CallParameters& parameters,
                                 std::size_t request_bytes, const PushFrame* push = nullptr);
   /// True if a new call finds memory for `request_bytes` and its response.
-  bool has_memory(MethodId method, const RegisteredMethod& target, std::size_t request_bytes = 0) const;
+  bool has_memory(MethodId method, const RegisteredMethod& target, const CallParameters& parameters,
+                  std::size_t request_bytes = 0) const;
   /// See ServerMemory::report_small_bytes.
   std::size_t report_small_bytes();
   /// Returns how many more calls of `method` fit the server's memory, whatever their handlers do.

@@ -1,6 +1,12 @@
 #include "core/server/memory_account.h"
 
 namespace crpc::detail {
+namespace {
+
+/// Slow connections leave this part of the limit to the others, once one of those has needed it.
+constexpr std::size_t kFastClientDivisor = 8;
+
+}  // namespace
 
 bool MemoryAccount::apply_rule(const Demand& demand, std::size_t used_small_bytes) const {
   const std::size_t max_bytes =
@@ -19,7 +25,14 @@ bool MemoryAccount::apply_rule(const Demand& demand, std::size_t used_small_byte
   const std::size_t used_bytes =
       used_small_bytes + get_large_bytes() - (excess_bytes_ - count_excess_bytes(held_bytes));
   // A client must leave as much free as it holds, so it gets about half of the limit.
-  return used_bytes + demand.byte_count + (demand.is_new_call ? held_bytes : 0) <= max_bytes;
+  std::size_t free_bytes = demand.is_new_call ? held_bytes : 0;
+  // Together, slow clients would keep all of it, and take back each part that one of them frees.
+  const std::size_t fast_client_bytes = std::min(limit_bytes_ / kFastClientDivisor, get_large_bytes());
+  if (demand.is_new_call && !is_privileged_method(demand.method)) {
+    has_fast_demand_ |= !demand.is_slow && used_bytes + demand.byte_count + fast_client_bytes > max_bytes;
+    if (demand.is_slow && has_fast_demand_) free_bytes = std::max(free_bytes, fast_client_bytes);
+  }
+  return used_bytes + demand.byte_count + free_bytes <= max_bytes;
 }
 
 std::size_t MemoryAccount::update_count(ByteCounts& counts, std::uint64_t key, std::size_t change) {
@@ -38,6 +51,7 @@ void MemoryAccount::apply_change(const MemoryCharge& charge, std::size_t change)
   if (change == 0) return;
   const std::scoped_lock lock(mutex_);
   large_bytes_.store(get_large_bytes() + change, std::memory_order_relaxed);
+  has_fast_demand_ &= get_large_bytes() > limit_bytes_ / 2;
   const std::size_t held_bytes = update_count(bytes_by_client_, charge.client_id, change);
   excess_bytes_ += count_excess_bytes(held_bytes) - count_excess_bytes(held_bytes - change);
   if (charge.is_response) {

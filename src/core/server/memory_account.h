@@ -43,6 +43,8 @@ class MemoryAccount {
     std::size_t replaced_bytes = 0;
     /// False if an admitted call has waited for its handler, and is checked again.
     bool is_new_call = false;
+    /// See ConnectionTransfers::is_slow.
+    bool is_slow = false;
   };
 
   explicit MemoryAccount(const Limits& limits)
@@ -98,6 +100,8 @@ class MemoryAccount {
   /// What clients hold beyond `max_share_bytes_`.
   std::size_t excess_bytes_ = 0;
   std::size_t control_request_bytes_ = 0;
+  /// A connection that is not slow has found the memory nearly full, and half of it is still in use.
+  mutable bool has_fast_demand_ = false;
 };
 
 /// The memory of one deferred call, for any thread. `account` is valid until the call is answered.

@@ -53,6 +53,7 @@ class ServerMemory {
   }
   /// What calls hold, in the sockets that share the limit too.
   std::size_t get_used_bytes() const { return small_bytes_.get_total_amount() + account_.get_large_bytes(); }
+  bool has_large_messages() const { return account_.get_large_bytes() > 0; }
   bool has_room(const MemoryAccount::Demand& demand) const {
     return account_.has_room(demand, small_bytes_.get_total_amount());
   }

@@ -1,5 +1,6 @@
 // The isolation of small calls from transfers, on hosts whose processors are a limit too.
 
+#include "simulation/control/preempted_hosts.h"
 #include "simulation/control/transfer_loads.h"
 
 namespace crpc::testing {
@@ -31,6 +32,11 @@ TEST(Isolation, PullsOfASlowClientThreadAddUnderOneMillisecond) {
   const double transfer_count =
       star.workload.sum_counts(&CallStream::ok_count) - static_cast<double>(small_calls.ok_count);
   EXPECT_GT(Star::record_value("megabytes_per_second", 2 * transfer_count), 50);
+}
+
+TEST(Isolation, LoneTransferSucceedsBesideSmallCallsOnAHostShortOfCpuTime) {
+  ASSERT_EQ(measure_transfer_failures(0), 0);
+  EXPECT_EQ(measure_transfer_failures(128), 0);
 }
 
 }  // namespace

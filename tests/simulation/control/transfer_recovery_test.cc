@@ -92,6 +92,12 @@ TEST_F(HandlerOverload, FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers
   EXPECT_GT(measure_goodput_of_few_clients(300'000), 850);
 }
 
+// With these seeds, single transfers are late, which must not get their connections refused for long.
+TEST_F(HandlerOverload, FewClientsWithLargeResponsesKeepTheGoodputWithEverySeed) {
+  for (const std::uint64_t seed : {10U, 40U, 50U, 53U})
+    EXPECT_GT(measure_goodput_of_few_clients(300'000, seed), 850) << "seed " << seed;
+}
+
 using RequestBackoff = TransferRecovery;
 
 TEST_P(RequestBackoff, RefusedLongRequestsFailNoShortRequest) {
