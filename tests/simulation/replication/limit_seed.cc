@@ -21,7 +21,7 @@ constexpr Duration kMaxLightLoadDuration = 60s;
 constexpr Duration kKillPhaseDuration = 1500ms;
 /// Without a confirmed command. It covers the longest election timeout, and the lag of a healthy backup.
 constexpr Duration kMaxGap = 1s;
-constexpr Duration kRecoveryTimeout = 20s;
+constexpr Duration kHealthTimeout = 20s;
 constexpr Duration kStepDuration = 10ms;
 constexpr std::size_t kLogThreadIndex = 1;
 constexpr double kQueryShare = 0.3;
@@ -59,7 +59,7 @@ class LimitScenario {
         max_log_bytes_, has_disks_));
     simulation_.set_default_link(link_);
     for (std::size_t index = 0; index < kReplicaCount; ++index) configure_machine(get_machine(index));
-    if (!run_until([&] { return machines_.is_healthy(); }, kRecoveryTimeout)) report("start: not healthy");
+    if (!run_until([&] { return machines_.is_healthy(); }, kHealthTimeout)) report("start: not healthy");
     BankWorkload workload(simulation_, machines_.get_seeds(), kBankService, 1, draw_workload_options());
     run_for(300ms);
 
@@ -79,7 +79,7 @@ class LimitScenario {
     if (killed_machine != nullptr) killed_machine->get_node().start();
     // The source and the recipient of a copy can catch up only with spare capacity.
     if (load_ >= 1) workload.stop_submitting();
-    const bool is_healthy = run_until([&] { return machines_.is_healthy(); }, kRecoveryTimeout);
+    const bool is_healthy = run_until([&] { return machines_.is_healthy(); }, kHealthTimeout);
     workload.stop_submitting();
     if (!is_healthy) report("recovery: not healthy" + cluster_.describe_replicas());
     if (!run_until([&] { return workload.is_settled(); }, 10s)) report("recovery: a call is not resolved");
@@ -254,7 +254,7 @@ class LimitScenario {
     victim_->set_disk_delay(500us);
     set_link(*victim_, link_);
     if (draining_machine_ != nullptr) {
-      if (!run_until([&] { return draining_machine_->find_replica()->can_be_spared(); }, kRecoveryTimeout))
+      if (!run_until([&] { return draining_machine_->find_replica()->can_be_spared(); }, kHealthTimeout))
         report("drain: does not end" + cluster_.describe_replicas());
       draining_machine_->get_node().restart();
     }
