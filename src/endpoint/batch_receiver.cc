@@ -26,7 +26,10 @@ bool BatchReceiver::receive_batches(TimePoint now, TimePoint busy_start_time) {
     });
     has_work = true;
   }
-  for (const PathError& error : transport_.take_path_errors()) context_.path_errors.record_error(error, now);
+  for (const PathError& error : transport_.take_path_errors()) {
+    context_.path_errors.record_error(error, now);
+    if (error.cause == PathError::Cause::kPortClosed) context_.answer_delays.forget_server(error.destination);
+  }
   return has_work;
 }
 

@@ -128,7 +128,14 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
     const bool is_definite =
         handshake_.has_refusal() || (has_path_error && peer_.routes.get_name().get_addresses().size() > 1);
     if (is_definite) handshake_.hasten_hellos();
-    if (route_.report_failure(is_definite, now)) return set_state(State::kClosed);
+    // The probes of a search would triple the load of a handshake on a server that answers, only late. The
+    // first report only starts its timer.
+    const bool is_late =
+        peer_.routes.is_searching() &&
+        context_.answer_delays.find_delay(get_route().address, silence_duration, now).duration >
+            Duration::zero();
+    if ((is_definite || !is_late) && route_.report_failure(is_definite, now))
+      return set_state(State::kClosed);
   }
 
   const bool is_inspection = !peer_.ready_sessions.empty() && peer_.large_ready_sessions.empty() &&

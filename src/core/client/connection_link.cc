@@ -53,6 +53,7 @@ inline void ConnectionLink::handle_ack(const AckHeader& ack, std::uint64_t packe
   }
   packets.mark_received(packet_number);
   const TimePoint previous_send_time = recovery.get_acked_send_time();
+  const int previous_client_count = recovery.get_client_count();
   recovery.handle_ack(ack, arrival_time, now, hold_duration);
   scheduler.handle_ack(ack, arrival_time, hold_duration);
   const TimePoint send_time = recovery.get_acked_send_time();
@@ -63,8 +64,13 @@ inline void ConnectionLink::handle_ack(const AckHeader& ack, std::uint64_t packe
     if (is_bulk) context_.client_bulk_delay.record_batch(connection_id_, queue_delay, now);
     std::optional<Duration> server_delay;
     if (ack_delay) server_delay = *ack_delay - std::min(*ack_delay, hold_duration);
-    // A byte range also waits behind its own batch.
-    if (server_delay && !is_bulk) {
+    // The first acks after a stall, or of a new server, state too few clients.
+    const bool has_few_clients =
+        previous_send_time != TimePoint{} &&
+        std::max(previous_client_count, recovery.get_client_count()) < AnswerDelayLog::kMinClientCount;
+    if (has_few_clients) {
+      context_.answer_delays.forget_server(channel.address);
+    } else if (server_delay && !is_bulk) {  // A byte range also waits behind its own batch.
       context_.answer_delays.record_answer(
           channel.address, arrival_time - send_time - hold_duration - recovery.get_rtt().get_base_rtt(),
           *server_delay, arrival_time);

@@ -27,9 +27,6 @@ bool ConnectionRoute::detect_change() {
 
 bool ConnectionRoute::report_failure(bool is_definite, TimePoint now) {
   if (!is_current()) return true;
-  // A search would triple the load of a handshake on a server that answers, only late.
-  if (!is_definite && context_.answer_delays.find_delay(route_.address, now).duration > Duration::zero())
-    return false;
   send_route_probes(context_,
                     peer_.routes.record_failure(is_definite, link_ != nullptr ? link_->incarnation : 0, now),
                     peer_);

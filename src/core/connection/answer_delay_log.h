@@ -18,6 +18,9 @@ class AnswerDelayLog {
   /// A deferred probe or HELLO checks this often whether it must still wait.
   static constexpr Duration kRecheckInterval = std::chrono::milliseconds(32);
 
+  /// The probes of fewer clients are no load for a server, whose delay is then that of its handlers.
+  static constexpr int kMinClientCount = 16;
+
   struct Delay {
     /// Returns how long the latest of `unanswered_count` datagrams waits for its answer. The queue may have
     /// grown since the measurement. One that overflows cannot grow, so each further datagram doubles the
@@ -42,9 +45,15 @@ class AnswerDelayLog {
   void record_answer(const Address& server, Duration delay, Duration server_delay, TimePoint now) {
     if (delay >= kMinDelay) [[unlikely]] {
       record_late_answer(server, std::min(delay, kMaxDelay), server_delay, now);
-    } else if (!entries_.empty()) [[unlikely]] {
-      entries_.erase(server);
+    } else {
+      forget_server(server);
     }
+  }
+
+  /// No probe or HELLO to `server` needs to wait.
+  void forget_server(const Address& server) {
+    if (!entries_.empty()) [[unlikely]]
+      entries_.erase(server);
   }
 
   /// As record_answer, for a HELLO. Until the first ack, nothing tells its round-trip time from a queue.
@@ -61,13 +70,19 @@ class AnswerDelayLog {
 
   /// Returns the `delay` of the latest record_handshake_answer, for any server.
   Duration get_handshake_delay() const { return handshake_delay_; }
-  /// Returns zero unless the latest answer of `server` was late and is recent.
-  Delay find_delay(const Address& server, TimePoint now) const {
+  /// Returns zero unless the latest answer of `server` was late, is recent, and can explain a connection's
+  /// `silence_duration`.
+  Delay find_delay(const Address& server, Duration silence_duration, TimePoint now) const {
     const auto entry = entries_.find(server);
-    return entry != entries_.end() && now < entry->second.expiry_time ? entry->second.delay : Delay{};
+    if (entry == entries_.end() || now >= entry->second.expiry_time) return {};
+    const Delay& delay = entry->second.delay;
+    return silence_duration < kMaxSilenceFactor * delay.duration ? delay : Delay{};
   }
 
  private:
+  /// A delay explains a silence of this many times its duration: the waits for a datagram and its first
+  /// probe.
+  static constexpr int kMaxSilenceFactor = 6;
   static constexpr Duration kMaxDelay = std::chrono::seconds(1);
   static constexpr Duration kMaxStallDeferral = std::chrono::milliseconds(200);
   /// A delay applies for this many times as long as the answers have been late, up to kMaxLifetime.

@@ -126,7 +126,8 @@ Duration Handshake::add_jitter(Duration interval) const {
 
 void Handshake::defer_hello(Duration call_timeout, TimePoint receive_horizon, TimePoint now) {
   if (!has_unanswered_hello()) return;
-  const AnswerDelayLog::Delay delay = context_.answer_delays.find_delay(route_.address, now);
+  const AnswerDelayLog::Delay delay =
+      context_.answer_delays.find_delay(route_.address, silence_duration_, now);
   Duration deferral = delay.compute_deferral(unanswered_count_);
   // The cause of the delay may have ended, so the call must survive two lost HELLOs.
   if (!delay.is_overloaded) deferral = std::min(deferral, call_timeout / 4);

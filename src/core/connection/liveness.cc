@@ -88,7 +88,8 @@ TimePoint Liveness::get_keepalive_time(bool is_retiring, bool has_unanswered_req
 
 void Liveness::defer_probe(const Address& server, bool has_live_call, Duration ready_call_timeout,
                            TimePoint receive_horizon, TimePoint now) {
-  const AnswerDelayLog::Delay delay = context_.answer_delays.find_delay(server, now);
+  const AnswerDelayLog::Delay delay =
+      context_.answer_delays.find_delay(server, recovery_->get_silence_duration(), now);
   is_server_late_ = delay.duration > Duration::zero();
   if (!is_server_late_ || recovery_->get_last_send_time() == TimePoint::max()) return;
   // The cause of the delay may have ended, so a call must survive two losses: the probes leave after at most

@@ -1,33 +1,18 @@
 // See journal/bugs/lost-request-after-late-answers.md.
 
-#include "unit/core/simulation_fixture.h"
+#include "unit/core/connection/late_answer_fixture.h"
 
 namespace crpc::test {
 namespace {
 
-/// The server has answered six consecutive calls 600 ms late, and is now idle.
-class LateAnswerTest : public SimulationTest {
+/// A server with many clients has answered six consecutive calls 600 ms late, and is now idle.
+class LateAnswerTest : public LateAnswerFixture {
  public:
   void SetUp() override {
-    start_nodes();
-    for (int count = 0; count < 50; ++count) ASSERT_TRUE(run_call(kEcho, "").is_ok());
-    server->get_endpoint().register_method(kCustom, [this](ServerCall call) {
-      server->consume_cpu_time(600ms, 0);
-      call.respond(call.request());
-    });
-    for (int count = 0; count < 6; ++count) ASSERT_TRUE(run_call(kCustom, "", {.timeout = 5s}).is_ok());
+    LateAnswerFixture::SetUp();
+    add_other_clients();
+    run_late_calls(6);
   }
-
-  void drop_client_datagrams(int count) {
-    remaining_drop_count = count;
-    drop_filter = [this](const RecordedDatagram& datagram) {
-      if (datagram.destination != server->get_address() || remaining_drop_count == 0) return false;
-      --remaining_drop_count;
-      return true;
-    };
-  }
-
-  int remaining_drop_count = 0;
 };
 
 TEST_F(LateAnswerTest, CallSurvivesALostRequest) {
@@ -76,6 +61,69 @@ TEST_F(LateAnswerTest, PromptAnswerOnAnotherConnectionEndsTheDeferral) {
   simulation.run_for(40ms);
   EXPECT_THAT(call.completions, ElementsAre(HasResponse("text")));
 }
+
+class FewClientsLateAnswerTest : public LateAnswerFixture {};
+
+TEST_F(FewClientsLateAnswerTest, CallSurvivesALostRequestAfterAnOverload) {
+  run_overload();
+  drop_client_datagrams(1);
+  EXPECT_THAT(run_call(kEcho, "text", {.timeout = 200ms}), HasResponse("text"));
+  EXPECT_EQ(remaining_drop_count, 0);
+}
+
+/// The host of a server fails after 2 s of answers that were 20 ms late. The parameter adds other clients.
+class FailureAfterLateAnswersTest : public LateAnswerFixture, public ::testing::WithParamInterface<bool> {
+ public:
+  void SetUp() override {
+    LateAnswerFixture::SetUp();
+    if (GetParam()) add_other_clients();
+    handler_time = 20ms;
+  }
+
+  void open_session_with_second_address() {
+    const ServerName name(std::vector{server->get_address(), add_server().get_address()});
+    session = client->get_endpoint().open_session(name, {.service_name = server->get_service_name()});
+  }
+
+  /// Calls every 40 ms, and returns the time until one succeeds.
+  Duration measure_outage() {
+    const TimePoint start_time = simulation.get_time();
+    const std::size_t previous_count = get_client_statistics().calls_succeeded;
+    while (get_client_statistics().calls_succeeded == previous_count &&
+           simulation.get_time() < start_time + 20s) {
+      submit_call(kEcho, "", {.timeout = 10s});
+      simulation.run_for(40ms);
+    }
+    return simulation.get_time() - start_time;
+  }
+};
+
+TEST_P(FailureAfterLateAnswersTest, SessionMovesToItsSecondAddress) {
+  open_session_with_second_address();
+  run_late_calls(100);
+  server->crash();
+  EXPECT_LE(measure_outage(), 440ms);
+}
+
+TEST_P(FailureAfterLateAnswersTest, NewConnectionMovesToTheSecondAddress) {
+  run_late_calls(100);
+  server->crash();
+  open_session_with_second_address();
+  EXPECT_LE(measure_outage(), 500ms);
+}
+
+TEST_P(FailureAfterLateAnswersTest, CallsSucceedSoonAfterTheServerReturns) {
+  run_late_calls(100);
+  drop_client_datagrams(1'000'000);
+  for (int count = 0; count < 68; ++count) {
+    submit_call(kEcho, "", {.timeout = 10s});
+    simulation.run_for(40ms);
+  }
+  drop_filter = nullptr;
+  EXPECT_LE(measure_outage(), 80ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(OtherClients, FailureAfterLateAnswersTest, ::testing::Bool());
 
 }  // namespace
 }  // namespace crpc::test
