@@ -79,13 +79,16 @@ class LimitScenario {
     if (killed_machine != nullptr) killed_machine->get_node().start();
     // The source and the recipient of a copy can catch up only with spare capacity.
     if (load_ >= 1) workload.stop_submitting();
-    const bool is_healthy = run_until([&] { return machines_.is_healthy(); }, kHealthTimeout);
+    // A restarted replica may have to apply everything again.
+    const bool is_healthy =
+        run_until([&] { return machines_.is_healthy(); }, kHealthTimeout + (end_time - start_time));
     workload.stop_submitting();
     if (!is_healthy) report("recovery: not healthy" + cluster_.describe_replicas());
     if (!run_until([&] { return workload.is_settled(); }, 10s)) report("recovery: a call is not resolved");
     for (crpc::testing::Node* client : workload.get_clients()) client->stop();
     run_until([&] { return cluster_.check_replicas(true).empty(); }, 5s);
 
+    trace_calls(workload.get_calls());
     // A wrong answer outranks every limit.
     std::vector<std::string> violations = cluster_.check_replicas(is_healthy);
     std::ranges::copy(check_history(workload.get_calls(), cluster_.get_commands()),
@@ -110,6 +113,17 @@ class LimitScenario {
   void write_trace(std::string_view text) const {
     if (trace_ != nullptr)
       fmt::print(trace_, "{:>10} us {}\n", simulation_.get_time().time_since_epoch() / 1us, text);
+  }
+  void trace_calls(const std::vector<CallRecord>& calls) const {
+    if (trace_ == nullptr) return;
+    for (const CallRecord& call : calls) {
+      for (const ObservedOutcome& outcome : call.completions) {
+        fmt::print(trace_, "{} of client {} from {} to {} us: {}/{} {}\n",
+                   call.operation.amount == 0 ? "query" : "command", call.client_index,
+                   call.submit_time.time_since_epoch() / 1us, outcome.time.time_since_epoch() / 1us,
+                   to_string(outcome.status), to_string(outcome.execution), outcome.error_message);
+      }
+    }
   }
   void report(const std::string& violation) {
     write_trace("violation: " + violation);
@@ -185,7 +199,9 @@ class LimitScenario {
         cluster_.get_resource_model(other_backup).operation_time *= draw_choice({2, 4});
         break;
       case Impairment::kSlowLink:
-        backup.get_node().set_ingress_rate(std::max(8 * get_log_rate() * draw_choice({0.05, 0.15}), 1e6));
+        // The link still carries any one command in a tenth of kMaxGap.
+        backup.get_node().set_ingress_rate(
+            std::max(8 * get_log_rate() * draw_choice({0.05, 0.15}), large_share_ > 0 ? 1e7 : 1e6));
         break;
       case Impairment::kJitter:
         set_link(backup, {.latency = link_.latency, .faults = {.reorder = 0.5, .reorder_delay = 1ms}});
