@@ -68,7 +68,7 @@ class ModelState::Sink final : public SnapshotSink {
   }
   ~Sink() override {
     state_.use_ = Use::kNone;
-    if (shape_.is_cancellation_slow) state_.release_time_ = get_ready_time();
+    if (shape_.is_cancellation_slow && is_busy()) state_.release_time_ = get_ready_time();
   }
 
   bool offer_chunk(const SnapshotChunk& chunk) override {

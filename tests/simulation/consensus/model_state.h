@@ -31,7 +31,11 @@ class ModelState {
   LogIndex get_index() const { return index_; }
   std::uint64_t get_hash() const { return hash_; }
   bool is_valid() const { return is_valid_; }
-  bool is_snapshot_ending() const { return events_.get_time() < release_time_; }
+  bool is_snapshot_ending() const { return release_time_.has_value(); }
+  /// Notices the end of a cancelled snapshot. As on the log thread, that precedes a poll.
+  void collect_snapshot() {
+    if (release_time_ <= events_.get_time()) release_time_.reset();
+  }
   /// Only the times and the failure may differ between the processes of a shard.
   void set_shape(const SnapshotShape& shape) { shape_ = shape; }
 
@@ -53,7 +57,7 @@ class ModelState {
   bool is_valid_ = true;
   Use use_ = Use::kNone;
   /// When the last destroyed source or sink stops using the state.
-  Duration release_time_{};
+  std::optional<Duration> release_time_;
 };
 
 }  // namespace crpc::replication::detail::simulation

@@ -150,6 +150,7 @@ ConfigurationStore::ReplyCallback SimulatedProcess::create_store_callback(StoreR
 
 void SimulatedProcess::run_turn() {
   const TimePoint now = read_clock();
+  state_.collect_snapshot();
   const TimePoint poll_time = consensus_->poll(now);
   observe_role();
   while (const std::optional<CommittedEntry> committed = consensus_->take_committed_entry()) {
