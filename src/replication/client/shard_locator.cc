@@ -202,7 +202,7 @@ void ShardLocator::record_refusal() {
 
 bool ShardLocator::check_primary_load() {
   return is_primary_busy_ |=
-         loop_.get_context().answer_delays.find_delay(location_->primary, loop_.get_time()).duration >=
+         loop_.get_context().answer_delays.find_delay(location_->primary, {}, loop_.get_time()).duration >=
          kMinBusyDelay;
 }
 
