@@ -21,6 +21,7 @@ The queue was one FIFO, its length was a guess, and nothing in it could be refus
 - **Further operations wait in the socket** (`FairQueue`), after Prepare. They leave by weighted fair queueing over connections. The log thread times each batch, and a batch from the queue has one connection, so each connection is charged its own time.
 - **A waiting call is refused** on arrival if its fair share of the queue would take a quarter of its time, and otherwise when an eighth of its time remains.
 - **The log thread returns queries that it has not run:** at that same time, after 256 KiB of results or 20 ms in one batch, and if they bypassed the queue and have waited for longer than expected. They enter the queue. A command in the log is always applied.
+- **Above 250,000 calls/s none of this applies but the deadline of queries** (`CallRateMeter`). At that rate the limit on deferred calls already bounds the wait to about 250 ms.
 
 ## What went wrong on the way
 
@@ -30,6 +31,8 @@ The queue was one FIFO, its length was a guess, and nothing in it could be refus
 | Groups ended only by call count and bytes | A group had several slow commands, which lengthened the commit and so the window. Cheap calls took 144 ms | A group also ends at 500 us of expected time: 55 ms |
 | One group was gathered per turn | The log ran empty behind commands of 10 ms, and the goodput was 81% | A long turn gathers as much as it has applied: 100%, and 25 ms |
 | The age limit was 20 ms for all calls | At the start of an overload with timeouts of 20 ms, 867 calls ended as `unknown`, against 86 before | At most an eighth of the call's time: 123 to 144 |
+| The queue applied at every rate | On a contended host at 5M calls/s, each stall sent the calls through the queue, which cost the sockets more than they had to spare. Four of five runs failed 5 to 12% of the calls, against at most 1% before | `CallRateMeter` |
+| The commit latency could only double per wait | It decayed as fast between commands of 100 ms, so only one was in the log, and the backups applied it while the primary was idle. At 80% load a third of the calls failed. Found by a model, in simulation | It may also grow by the expected time of an entry. With the measured time instead, one cold burst left a window of hundreds of milliseconds |
 
 ## Results
 

@@ -38,7 +38,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A second recovery executes calls that the first one rejected (open)](second-recovery-executes-rejected-calls.md)
 - [`recover` missed a backup that had not timed out yet](recover-misses-a-silent-backup.md)
 - [A former replica delayed the search of a client with many watches](former-replica-delays-search.md)
-- [Calls that wait outside the log end as `unknown` after both backups die (open)](waiting-calls-end-unknown.md)
+- [Calls that wait outside the log end as `unknown` after both backups die](waiting-calls-end-unknown.md)
 - [Whether copies could start depended on the order of a clean stop](clean-stop-needs-recovery.md)
 - [A process with only a client's key joined a shard](client-key-joins-as-replica.md)
 - [A command that no replica can allocate stops the shard (open)](command-bad-alloc-stops-shard.md)
@@ -132,7 +132,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [One hung query stops one primary after another](slow-query-stops-every-primary.md)
 - [After a power loss, a marker had another directory's inode](stale-marker-after-power-loss.md)
 - [A burst of `submit_command` starves the clients](submit-burst-starves-clients.md)
-- [The commands of `submit_command` wait in memory without a limit (open)](submitted-commands-have-no-limit.md)
+- [The commands of `submit_command` wait in memory without a limit](submitted-commands-have-no-limit.md)
 - [A shard admits more slow operations than it can run in time](expired-queries-block-the-shard.md)
 - [One session with a long timeout makes a shard refuse all other calls](one-batch-client-starves-the-shard.md)
 - [A long command resets every client connection of the shard](long-command-resets-all-connections.md)

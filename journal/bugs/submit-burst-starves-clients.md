@@ -9,6 +9,6 @@ So only 64 own commands are unapplied at first. Each finished one widens that wi
 
 **Cost.** A burst needs one commit for each doubling of its window. With commits of over 20 ms, it no longer keeps the log thread busy.
 
-**Not chosen.** Refusing commands at a limit, which would fail programs that work today. The waiting commands therefore still take memory without a bound.
+**Not chosen.** Refusing commands at a short queue, which would fail programs that work today. Only their memory [has a limit](submitted-commands-have-no-limit.md).
 
 **Test.** `ClientsShareTheLogWithABurstOfTheReplicasOwnCommands`.

@@ -122,8 +122,9 @@ class Replica {
 
   /// Adds a command that no client has sent, such as a periodic one. `callback` runs once on the log thread,
   /// with the result of apply_command; with Execution::kNotExecuted unless this replica is the serving
-  /// primary; or with Execution::kUnknown if it stops being that first. Before start and after stop it runs
-  /// on the calling thread.
+  /// primary and its unfinished commands fit into Limits::max_server_memory_bytes; or with
+  /// Execution::kUnknown if it stops serving first. Before start and after stop it runs on the calling
+  /// thread.
   void submit_command(MethodId method, ByteView input, OnceCallback<const CallResult&> callback);
   /// Runs `task` on the log thread after `delay`, when no other code uses the state machine. It may read the
   /// state, which on any replica can lag behind the shard's, and is incomplete without

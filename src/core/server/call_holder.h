@@ -2,6 +2,7 @@
 
 // The hooks with which a layer above the core, such as replication, holds calls until a commit.
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -52,7 +53,7 @@ class CallHolder {
 
   /// Follows the handlers of a received batch, if one of them has held its call.
   virtual void finish_batch() = 0;
-  /// Follows AnswerSignal::raise_signal and the wake time. Only it may call answer_call and abort_call.
+  /// Follows AnswerSignal::raise_signal and request_wake. Only it may call answer_call and abort_call.
   virtual void send_answers() = 0;
   /// Returns how long the layer would need for all held calls of the server, if nothing but its own work
   /// delayed them. Clients add slots only for a wait that this does not explain.
@@ -83,8 +84,8 @@ class HeldCalls {
 
   /// Returns a reading of the socket's clock that is about 20 us old at most.
   virtual TimePoint get_time() const = 0;
-  /// Requests one CallHolder::send_answers at `time`, in place of an earlier request.
-  void set_wake_time(TimePoint time) { wake_time_ = time; }
+  /// Requests CallHolder::send_answers by `time`. Each call of that satisfies all requests.
+  void request_wake(TimePoint time) { wake_time_ = std::min(wake_time_, time); }
 
   // For the inline handler of a call.
 
@@ -126,6 +127,7 @@ class HeldCalls {
   ~HeldCalls() = default;
 
   TimePoint get_wake_time() const { return wake_time_; }
+  void clear_wake_time() { wake_time_ = TimePoint::max(); }
   const StageTimes& get_stage_times() const { return stage_times_; }
   static CallContext* get_context(const ServerCall& call) { return call.context_; }
   static void release_context(ServerCall& call) {

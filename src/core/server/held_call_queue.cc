@@ -296,7 +296,7 @@ void HeldCallQueue::abort_call(HeldCallId id) {
 
 void HeldCallQueue::send_answers() {
   answer_time_ = context_.clock->get_time();
-  set_wake_time(TimePoint::max());
+  clear_wake_time();
   if (get_holder() != nullptr) get_holder()->send_answers();
   set_stage_times({});
   if (!has_queued_responses_.load()) return;

@@ -50,20 +50,58 @@ class ApplyWindow {
   static constexpr Duration kMinWindow = std::chrono::milliseconds(4);
 
   Duration get_window() const { return kMinWindow + 2 * commit_time_; }
-  /// The log thread had nothing to apply until a group was confirmed, `latency` after it was gathered.
+  /// The log thread had nothing to apply until a group was confirmed, `latency` after it was gathered. One
+  /// stall counts only in part, unless the backups were applying a long command.
   void record_wait(Duration latency) {
-    commit_time_ = std::max(commit_time_, std::min(latency, get_window()));
+    commit_time_ = std::max(commit_time_, std::min(latency, get_window() + apply_time_));
+  }
+  /// Follows each entry. `apply_time` is at most the expected one: a surprise says little about the next.
+  void record_entry(Duration apply_time) {
+    apply_time_ = std::max(apply_time, apply_time_ - apply_time_ / 8);
   }
   void advance_time(TimePoint now) {
-    commit_time_ -= std::min(commit_time_ / 2, (now - std::exchange(time_, now)) / kDecayDivisor);
+    commit_time_ -= std::min(commit_time_ / 8, (now - std::exchange(time_, now)) / kDecayDivisor);
   }
 
  private:
   static constexpr int kDecayDivisor = 32;
 
+  /// That of the longest recent entry.
+  Duration apply_time_{};
   /// The highest recent latency.
   Duration commit_time_{};
   TimePoint time_;
+};
+
+/// Tells whether the log thread finishes so many calls that a FairQueue would cost the sockets much of their
+/// time. It is not needed then: at that rate, the default Limits::max_deferred_calls take about 250 ms.
+class CallRateMeter {
+ public:
+  bool is_rate_high() const { return low_interval_count_ < 2; }
+
+  /// A wait for a commit counts only in part, and a stall of the log thread only in one interval, so that
+  /// neither makes the backlog that it causes more expensive.
+  void record_group(std::size_t call_count, TimePoint start_time, TimePoint end_time) {
+    duration_ +=
+        std::min(start_time - std::exchange(end_time_, end_time), kMaxCountedPause) + (end_time - start_time);
+    call_count_ += static_cast<Duration::rep>(call_count);
+    if (duration_ < kInterval) return;
+    low_interval_count_ =
+        duration_ <= kMaxTimePerCall * call_count_ ? 0 : std::min(low_interval_count_ + 1, 2);
+    duration_ = {};
+    call_count_ = 0;
+  }
+
+ private:
+  static constexpr Duration kMaxTimePerCall = std::chrono::microseconds(4);
+  static constexpr Duration kInterval = std::chrono::milliseconds(50);
+  static constexpr Duration kMaxCountedPause = std::chrono::milliseconds(10);
+
+  TimePoint end_time_;
+  /// Of the current interval.
+  Duration duration_{};
+  Duration::rep call_count_ = 0;
+  int low_interval_count_ = 2;
 };
 
 }  // namespace crpc::replication::detail

@@ -34,8 +34,9 @@ struct CallBatch {
   ByteBuffer queries;
   /// A guess of the size of `results`, within its capacity.
   std::size_t expected_result_bytes = 0;
-  /// No query starts from then on.
+  /// No query starts from the first on. The second is no later, and applies while the ApplyWindow does.
   TimePoint query_deadline = TimePoint::max();
+  TimePoint window_deadline = TimePoint::max();
 
   /// Those of `records`, and from `query_offset` on those of `queries`.
   alignas(64) ByteBuffer results;

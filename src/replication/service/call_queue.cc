@@ -146,10 +146,14 @@ inline bool CallQueue::check_wait(ServerCall& call, Duration wait) const {
   return false;
 }
 
-template <class Prepare, class GetSequence>
+inline RunHeader CallQueue::make_run_header(ConnectionHandle handle, std::uint64_t sequence) {
+  return handle != kNoConnection ? RunHeader{sequence, socket_.get_acknowledged_sequence()} : kRegisteredRun;
+}
+
+template <class Prepare, class GetRunHeader>
 [[gnu::always_inline]] inline bool CallQueue::write_operation(QueuedCall& call, std::uint64_t sequence,
                                                               ConnectionHandle handle, Prepare prepare,
-                                                              GetSequence get_acknowledged_sequence) {
+                                                              GetRunHeader get_run_header) {
   const std::uint64_t connection_id = call.connection_id;
   const ReplicatedMethod& method = *call.method;
   // Prepare writes the input in place, so both kinds of header are planned first.
@@ -180,9 +184,7 @@ template <class Prepare, class GetSequence>
   } else {
     if (starts_run) {
       run_ = {.connection_id = connection_id, .first_sequence = sequence, .record_offset = record_bytes};
-      store_value(
-          batch.records.data() + record_bytes + sizeof(RecordHeader),
-          handle == kNoConnection ? kRegisteredRun : RunHeader{sequence, get_acknowledged_sequence()});
+      store_value(batch.records.data() + record_bytes + sizeof(RecordHeader), get_run_header());
     }
     const std::size_t body_bytes = batch.records.size() - run_.record_offset - sizeof(RecordHeader);
     store_value(batch.records.data() + run_.record_offset,
@@ -201,7 +203,7 @@ template <class Prepare, class GetSequence>
 // The estimates limit the work ahead of a call. The age covers what they miss: operations that have become
 // slow, a stall, or a log that accepts no entry.
 inline bool CallQueue::is_window_full(TimePoint now, Duration max_unexpected_wait) const {
-  if (submitted_batches_.empty()) return false;
+  if (submitted_batches_.empty() || context_.serving.is_rate_high()) return false;
   const Duration window = context_.serving.get_window();
   const std::int64_t socket_count =
       context_.serving.get_queue_totals().socket_count.load(std::memory_order_relaxed);
@@ -211,8 +213,8 @@ inline bool CallQueue::is_window_full(TimePoint now, Duration max_unexpected_wai
 
 void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& method) {
   if (!admit_call(call, kMaxOperationBatches)) return;
-  const auto [connection_id, sequence] = socket_.get_call_id();
-  const Binding& binding = find_binding(connection_id);
+  const crpc::detail::ServerCallId id = socket_.get_call_id();
+  const Binding& binding = find_binding(id.connection_id);
   if (binding.handle != kNoConnection && binding.period != context_.serving.get_period()) [[unlikely]] {
     return call.refuse("the replica has stopped serving since the connection was opened",
                        Status::kUnavailable, kNotServingErrorCode);
@@ -221,17 +223,18 @@ void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& metho
     open_time_ = socket_.get_time();
     const Duration max_wait =
         std::min(kMaxUnexpectedWait, (call.get_deadline() - open_time_) / kRefusalMarginDivisor);
-    if (!waiting_calls_.empty() || is_window_full(open_time_, max_wait)) [[unlikely]]
+    if ((!waiting_calls_.empty() && !context_.serving.is_rate_high()) || is_window_full(open_time_, max_wait))
+        [[unlikely]]
       return postpone_operation(call, method);
   }
   if (!check_wait(call, context_.serving.get_backlog())) return;
-  QueuedCall queued_call{.connection_id = connection_id,
+  QueuedCall queued_call{.connection_id = id.connection_id,
                          .method = &method,
                          .refusal_time = compute_refusal_time(call, open_time_)};
   if (write_operation(
-          queued_call, sequence, binding.handle,
+          queued_call, id.sequence, binding.handle,
           [&](Proposal& proposal) { return run_prepare(call, method, proposal); },
-          [this] { return socket_.get_acknowledged_sequence(); })) {
+          [&] { return make_run_header(binding.handle, id.sequence); })) {
     has_open_operation_ = true;
     hold_call(call, queued_call);
   }
@@ -250,11 +253,11 @@ void CallQueue::postpone_operation(ServerCall& call, const ReplicatedMethod& met
   Proposal proposal({&waiting_call.input, 0}, {&waiting_call.input, 0});
   if (!run_prepare(call, method, proposal)) return;
   waiting_call.is_query = proposal.selected_ == &proposal.queries_;
-  if (binding.handle != kNoConnection) waiting_call.run = {sequence, socket_.get_acknowledged_sequence()};
+  waiting_call.run = make_run_header(binding.handle, sequence);
   waiting_call.handle = binding.handle;
   waiting_call.id = socket_.hold_call(call);
   waiting_calls_.add_call(std::move(waiting_call), open_time_);
-  socket_.set_wake_time(is_window_full(open_time_) ? waiting_calls_.get_next_deadline() : TimePoint{});
+  socket_.request_wake(is_window_full(open_time_) ? waiting_calls_.get_next_deadline() : TimePoint{});
 }
 
 void CallQueue::submit_waiting_calls(TimePoint now) {
@@ -289,8 +292,7 @@ void CallQueue::write_waiting_call(const WaitingCall& call) {
     call.is_query ? proposal.set_query(call.input.get_view()) : proposal.set_command(call.input.get_view());
     return true;
   };
-  write_operation(queued_call, call.run.first_sequence, call.handle, copy_input,
-                  [&] { return call.run.acknowledged_sequence; });
+  write_operation(queued_call, call.run.first_sequence, call.handle, copy_input, [&] { return call.run; });
   open_batch_->calls.push_back(queued_call);
 }
 
@@ -449,14 +451,15 @@ void CallQueue::submit_open_batch(const FairQueue::Turn* turn) {
   if (turn != nullptr) {
     batch.turn_connection_id = turn->connection_id;
     batch.charged_time = turn->charged_time * call_count;
-    batch.query_deadline = batch.refusal_time;
+    batch.window_deadline = batch.refusal_time;
     waiting_calls_.charge_time(turn->connection_id, batch.charged_time);
   } else {
     batch.charged_time = expected_time;
     // These queries may be the cause of that wait, so they return to be scheduled by their connections.
-    batch.query_deadline =
+    batch.window_deadline =
         std::min(batch.refusal_time, batch.submit_time + context_.serving.get_window() + kMaxUnexpectedWait);
   }
+  batch.query_deadline = batch.refusal_time;
   charged_time_ += batch.charged_time;
   batch.expected_result_bytes = std::min(batch.results.capacity(), batch.calls.size() * kExpectedResultBytes);
   batch.submitted_views = {batch.records.get_view(), batch.queries.get_view(),
@@ -474,7 +477,11 @@ void CallQueue::send_answers() {
   const ServingPeriod period = context_.serving.get_period();
   if (period > checked_period_) [[unlikely]]
     retire_outdated_connections(period);
-  // This precedes the abort of their connections, which would leave their outcome unknown.
+  // An abort closes the connection, so the refusals of its other calls leave first, in an earlier poll.
+  const auto is_settled = [&] { return submitted_batches_.empty() || period != kNotServing; };
+  if (!undecided_ids_.empty() && is_settled()) [[unlikely]] {
+    for (const crpc::detail::HeldCallId id : std::exchange(undecided_ids_, {})) socket_.abort_call(id);
+  }
   if (std::exchange(answered_period_, period) != period) [[unlikely]] {
     for (const WaitingCall& call : waiting_calls_.take_calls_if(
              [period](const WaitingCall& waiting_call) { return waiting_call.period != period; }))
@@ -487,7 +494,8 @@ void CallQueue::send_answers() {
   }
   if (!waiting_calls_.empty()) [[unlikely]]
     submit_waiting_calls(now);
-  socket_.set_wake_time(waiting_calls_.get_next_deadline());
+  socket_.request_wake(!undecided_ids_.empty() && is_settled() ? TimePoint{}
+                                                               : waiting_calls_.get_next_deadline());
 }
 
 void CallQueue::refuse_hung_query(const std::byte* input) {
@@ -597,7 +605,7 @@ void CallQueue::answer_batch(const SocketBatch& batch, TimePoint now) {
       current_result_ = read_result(results);
     } else if (batch.outcome == BatchOutcome::kUndecided && call.kind == CallKind::kCommand) {
       // The next primary may commit the command. Any other call has no effect that a repetition would double.
-      socket_.abort_call(call.id);
+      undecided_ids_.push_back(call.id);
       continue;
     }
     socket_.answer_call(call.id, answer_handler_);

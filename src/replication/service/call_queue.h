@@ -126,11 +126,13 @@ class CallQueue final : public crpc::detail::CallHolder {
   bool run_prepare(ServerCall& call, const ReplicatedMethod& method, Proposal& proposal) const;
   /// Returns false, with `call` refused, if a backlog of `wait` would make it late.
   bool check_wait(ServerCall& call, Duration wait) const;
+  /// For the running call.
+  RunHeader make_run_header(ConnectionHandle handle, std::uint64_t sequence);
   /// Writes the input that `prepare` proposes into the open batch, unless that returns false. `call` has its
-  /// connection and method, and gets its kind and input. `get_acknowledged_sequence` runs only for a command.
-  template <class Prepare, class GetSequence>
+  /// connection and method, and gets its kind and input. `get_run_header` runs only for a command.
+  template <class Prepare, class GetRunHeader>
   bool write_operation(QueuedCall& call, std::uint64_t sequence, ConnectionHandle handle, Prepare prepare,
-                       GetSequence get_acknowledged_sequence);
+                       GetRunHeader get_run_header);
   /// True if further operations would only wait in the ring or the log.
   bool is_window_full(TimePoint now, Duration max_unexpected_wait = kMaxUnexpectedWait) const;
   /// Returns the age of the oldest batch that has not returned, or zero.
@@ -196,6 +198,8 @@ class CallQueue final : public crpc::detail::CallHolder {
   std::optional<std::uint64_t> cached_connection_id_;
   Binding cached_binding_;
   std::uint64_t acknowledgement_round_ = 0;
+  /// Commands whose connections are about to be aborted.
+  std::vector<crpc::detail::HeldCallId> undecided_ids_;
   /// That of the latest send_answers.
   ServingPeriod answered_period_ = kNotServing;
   /// That of the latest retire_outdated_connections.

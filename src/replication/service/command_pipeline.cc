@@ -98,6 +98,7 @@ void CommandPipeline::publish_backlog(TimePoint now) {
   }
   serving_.set_full_batch_call_count(speed_.get_full_call_count());
   serving_.set_backlog(std::max(backlog, estimate_send_time(now)));
+  serving_.set_rate_high(rate_.is_rate_high());
   window_.advance_time(now);
   serving_.set_window(window_.get_window());
 }
@@ -179,7 +180,7 @@ void CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
   // After a long operation one group would not replace the applied work, and the log would run empty.
   const Duration min_expected_time = expected_time_ + (time_ - now) - 2 * kMaxApplyTime;
   while (now >= get_gather_time()) {
-    if (!gather_group(now, wall_time) || expected_time_ >= min_expected_time) return;
+    if (!gather_group(now, wall_time) || expected_time_ >= min_expected_time || rate_.is_rate_high()) return;
   }
 }
 
@@ -314,7 +315,8 @@ void CommandPipeline::finish_group(ByteView records) {
     state_.apply_records(fields.read_bytes(batch.records.size()), results_);
     batch.query_offset = results_.size();
     batch.stage_times = {group.gather_time, start_time};
-    const QueryLimits limits{clock_, batch.query_deadline, time_ + kMaxUnexpectedWait};
+    const QueryLimits limits{clock_, rate_.is_rate_high() ? batch.query_deadline : batch.window_deadline,
+                             time_ + kMaxUnexpectedWait};
     const bool was_time_read = state_.run_queries(batch.queries.get_view(), query_time_, limits, results_,
                                                   serving_.get_latest_query());
     const TimePoint batch_start_time = std::exchange(time_, clock_.get_time());
@@ -334,6 +336,8 @@ void CommandPipeline::finish_group(ByteView records) {
   expected_time_ -= group.expected_time;
   record_bytes_ -= group.record_bytes;
   speed_.record_group(group.call_count, time_ - start_time);
+  if (group.index != 0) window_.record_entry(std::min(time_ - start_time, group.expected_time));
+  rate_.record_group(group.call_count, start_time, time_);
   groups_.pop_front();
 }
 

@@ -150,6 +150,7 @@ class CommandPipeline {
   TimePoint acknowledgement_time_;
   ApplySpeed speed_;
   ApplyWindow window_;
+  CallRateMeter rate_;
   /// apply_entries has found the oldest group unconfirmed.
   bool has_waited_ = false;
   /// The last reading of the clock in apply_entries.

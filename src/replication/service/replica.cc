@@ -17,6 +17,8 @@ namespace {
 using detail::ByteBuffer;
 
 constexpr Duration kSpareCheckInterval = std::chrono::milliseconds(1);
+/// What a submitted command needs beside its input: its batch, its record's headers and its callbacks.
+constexpr std::size_t kSubmittedCommandBytes = 512;
 
 const ReplicaOptions& validate_replica_options(const ReplicaOptions& options) {
   using crpc::detail::check_option_range;
@@ -159,6 +161,8 @@ struct Replica::State {
   /// Serializes start, stop, and tasks that run on the calling thread.
   std::recursive_mutex lifecycle_mutex;
   std::atomic<Phase> phase{Phase::kSetup};
+  /// Of the commands of submit_command whose callbacks have not run.
+  std::atomic<std::size_t> submitted_bytes{0};
 };
 
 Replica::Replica(StateMachine& state_machine, const ReplicaOptions& options)
@@ -259,7 +263,7 @@ void Replica::stop() {
 
 void Replica::submit_command(MethodId method, ByteView input, OnceCallback<const CallResult&> callback) {
   using Function = OnceCallback<const CallResult&>::Function;
-  const Function function = std::move(callback);
+  Function function = std::move(callback);
   const std::size_t max_bytes =
       detail::compute_max_input_bytes(state_->options.server.limits.max_message_bytes);
   if (input.size() > max_bytes)
@@ -267,6 +271,29 @@ void Replica::submit_command(MethodId method, ByteView input, OnceCallback<const
   if (state_->phase == State::Phase::kSetup)
     return function(make_refusal(Status::kUnavailable, "the replica has not been started"));
   detail::LogThread& log_thread = *state_->log_thread;
+  const std::size_t byte_count = input.size() + kSubmittedCommandBytes;
+  const std::size_t limit_bytes = state_->options.server.limits.max_server_memory_bytes;
+  // One command may exceed the limit alone.
+  if (const std::size_t used_bytes = state_->submitted_bytes.fetch_add(byte_count);
+      used_bytes > 0 && used_bytes + byte_count > limit_bytes) {
+    state_->submitted_bytes -= byte_count;
+    const auto refuse_command = [function, limit_bytes] {
+      function(make_refusal(
+          Status::kServerOverloaded,
+          fmt::format(
+              "the unfinished commands of submit_command would exceed max_server_memory_bytes, which is {}",
+              limit_bytes)));
+    };
+    if (!state_->mailbox->post_task(
+            [&log_thread, refuse_command] { log_thread.run_callback(refuse_command); }))
+      refuse_command();
+    return;
+  }
+  function = [&submitted_bytes = state_->submitted_bytes, byte_count,
+              report_result = std::move(function)](const CallResult& result) {
+    submitted_bytes -= byte_count;
+    report_result(result);
+  };
   const bool is_posted =
       state_->mailbox->post_task([&log_thread, &methods = state_->methods, method, function,
                                   record = encode_own_command(method, input)]() mutable {

@@ -57,6 +57,11 @@ class ServingState {
     if (std::chrono::abs(window - get_window()) > window / 4)
       window_.store(window, std::memory_order_relaxed);
   }
+  /// See CallRateMeter. The window does not apply meanwhile.
+  bool is_rate_high() const { return is_rate_high_.load(std::memory_order_relaxed); }
+  void set_rate_high(bool is_high) {
+    if (is_high != is_rate_high()) is_rate_high_.store(is_high, std::memory_order_relaxed);
+  }
   FairQueueTotals& get_queue_totals() { return queue_totals_; }
 
   /// The most calls that a batch should have, because the log thread does nothing else while it applies one.
@@ -137,6 +142,7 @@ class ServingState {
   alignas(64) std::atomic<ServingPeriod> period_{kNotServing};
   std::atomic<Duration> backlog_{};
   std::atomic<Duration> window_{ApplyWindow::kMinWindow};
+  std::atomic<bool> is_rate_high_{false};
   std::atomic<std::size_t> full_batch_call_count_{kMaxBatchCallCount};
   std::atomic<std::uint64_t> round_{1};
   std::atomic<std::uint64_t> acknowledgement_round_{0};

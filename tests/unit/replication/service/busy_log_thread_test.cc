@@ -151,5 +151,35 @@ TEST_F(BusyLogThreadTest, ClientWithALongTimeoutDoesNotStarveAnother) {
   EXPECT_GT(success_count, 50);
 }
 
+// See journal/bugs/submitted-commands-have-no-limit.md.
+TEST_F(BusyLogThreadTest, SubmittedCommandsStayWithinTheMemoryLimit) {
+  constexpr std::size_t kMemoryLimitBytes = 4 << 20;
+  constexpr std::size_t kInputBytes = 8 << 10;
+  constexpr std::size_t kCommandCount = 4000;
+  options.replica.server.limits.max_server_memory_bytes = kMemoryLimitBytes;
+  start_shard();
+  const auto counts = std::make_shared<CallCounts>();
+  std::string input = "200";
+  input.resize(kInputBytes, ' ');
+  for (std::size_t index = 0; index < kCommandCount; ++index) {
+    get_replica(0).submit_command(kAppendMethod, as_bytes(input),
+                                  [counts](const CallResult& result) { counts->record_result(result); });
+  }
+  simulation.run_for(50ms);
+  ASSERT_GT(counts->success_count, 0);
+  const std::size_t queued_bytes =
+      (kCommandCount - static_cast<std::size_t>(counts->success_count + counts->failure_count)) * kInputBytes;
+  RecordProperty("queued_bytes", static_cast<int>(queued_bytes));
+  EXPECT_LE(queued_bytes, kMemoryLimitBytes);
+  simulation.run_for(1s);
+  EXPECT_EQ(counts->success_count + counts->failure_count, kCommandCount);
+  EXPECT_EQ(counts->unknown_count, 0);
+  EXPECT_EQ(get_replica(0).get_statistics().commands_applied, counts->success_count);
+  // The finished commands no longer count.
+  const std::shared_ptr<CallCounts> later_counts = submit_commands(1000, 0us);
+  simulation.run_for(100ms);
+  EXPECT_EQ(later_counts->success_count, 1000);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test

@@ -1,0 +1,79 @@
+// See journal/fair-admission.md.
+
+#include "replication/service/apply_speed.h"
+#include "unit/replication/service/busy_log_thread_fixture.h"
+
+namespace crpc::replication::test {
+namespace {
+
+using FairAdmissionTest = BusyLogThreadFixture;
+
+// The backups apply each command after the primary, and acknowledge nothing meanwhile.
+TEST_F(FairAdmissionTest, LongCommandsBelowTheCapacitySucceed) {
+  start_shard();
+  const auto counts = std::make_shared<CallCounts>();
+  for (int count = 0; count < 100; ++count) {
+    start_operation(session, kAppendMethod, 100ms, counts);
+    simulation.run_for(125ms);
+  }
+  simulation.run_for(1s);
+  EXPECT_EQ(counts->success_count, 100);
+}
+
+TEST_F(FairAdmissionTest, CheapCallsSucceedBesideAnOverloadOfSlowOperations) {
+  start_shard();
+  std::vector<Session> sessions(20);
+  for (Session& each : sessions) each = open_client_session();
+  for (const MethodId slow_method : {kListMethod, kAppendMethod}) {
+    const auto slow_counts = std::make_shared<CallCounts>();
+    const auto cheap_counts = std::make_shared<CallCounts>();
+    // The log thread can run 200 of the 600 slow operations in this time.
+    for (std::size_t index = 0; index < 2400; ++index) {
+      if (index % 4 == 0)
+        start_operation(sessions[index / 4 % sessions.size()], slow_method, 10ms, slow_counts);
+      start_operation(session, index % 2 == 0 ? kListMethod : kAppendMethod, 0us, cheap_counts);
+      simulation.run_for(833us);
+    }
+    EXPECT_GT(slow_counts->success_count, 180);
+    simulation.run_for(2s);
+    EXPECT_EQ(slow_counts->unknown_count, 0);
+    EXPECT_EQ(cheap_counts->success_count, 2400);
+  }
+}
+
+TEST_F(FairAdmissionTest, WaitingCommandsAreAppliedOnceAcrossAHandover) {
+  constexpr int kCommandCount = 300;
+  start_shard();
+  const auto counts = std::make_shared<CallCounts>();
+  for (int count = 0; count < 10; ++count) ASSERT_EQ(append_item("500"), "");
+  for (int count = 0; count < kCommandCount; ++count) start_operation(session, kAppendMethod, 500us, counts);
+  simulation.run_for(20ms);
+  ASSERT_LT(counts->success_count, kCommandCount / 2);
+  get_replica(0).start_drain();
+  simulation.run_for(1s);
+  ASSERT_EQ(get_replica(1).get_status().epoch, 2);
+  EXPECT_EQ(counts->success_count, kCommandCount);
+  EXPECT_EQ(get_replica(1).get_statistics().commands_applied, kCommandCount + 10);
+}
+
+TEST(CallRateMeterTest, OnlyLastingSlownessEndsAHighRate) {
+  detail::CallRateMeter meter;
+  TimePoint time(1h);
+  const auto run_groups = [&](int group_count, std::size_t call_count, Duration pause, Duration duration) {
+    for (int count = 0; count < group_count; ++count) {
+      time += pause + duration;
+      meter.record_group(call_count, time - duration, time);
+    }
+    return meter.is_rate_high();
+  };
+  EXPECT_FALSE(run_groups(1000, 100, 1ms, 10us));
+  EXPECT_TRUE(run_groups(1000, 200, 100us, 10us));
+  // A stall of the log thread, and one of the backups.
+  EXPECT_TRUE(run_groups(1, 200, 100us, 1s));
+  EXPECT_TRUE(run_groups(1, 200, 1s, 10us));
+  EXPECT_TRUE(run_groups(1000, 200, 100us, 10us));
+  EXPECT_FALSE(run_groups(15, 200, 0us, 10ms));
+}
+
+}  // namespace
+}  // namespace crpc::replication::test
