@@ -263,6 +263,7 @@ void LogThread::update_serving_period() {
   const bool is_primary = consensus_->get_role() == ConsensusRole::kPrimary;
   if (std::exchange(was_primary_, is_primary) && !is_primary) cancel_delayed_entries();
   pipeline_.end_outdated_period();
+  if (!is_primary || pipeline_.is_serving() || monitor_.is_awaiting_report(endpoint_.get_time())) return;
   if (!snapshots_.is_state_lent && pipeline_.begin_period()) expiry_.begin_period(state_);
 }
 

@@ -47,6 +47,7 @@ void PeerMonitor::poll(TimePoint now) {
       if (report.periods) expiry_.adopt_periods(*report.periods, report.epoch);
   }
   const bool has_become_ready = is_ready && !std::exchange(was_ever_ready_, true);
+  if (has_become_ready && consensus_.is_serving()) silent_member_deadline_ = now + election_timeout_;
   const bool is_round_due = now >= next_round_time_;
   if (is_round_due) {
     next_round_time_ = now + std::chrono::seconds(1);
@@ -55,7 +56,25 @@ void PeerMonitor::poll(TimePoint now) {
     reports_.clear();
     releases_.start_round();
   }
-  if (update_members() || has_become_ready || (is_round_due && is_ready)) request_reports();
+  const bool has_change = update_members() || has_become_ready;
+  if (has_change) report_deadline_ = now + std::max<Duration>(std::chrono::seconds(1), election_timeout_);
+  if (has_change || (is_round_due && is_ready)) request_reports();
+}
+
+bool PeerMonitor::is_awaiting_report(TimePoint now) const {
+  const ShardRecord* record = consensus_.get_record();
+  if (record == nullptr) return false;
+  const bool is_poll_due = record->members != members_ || (!was_ever_ready_ && consensus_.is_ready());
+  const auto is_responding = [this](const Address& address) {
+    return std::ranges::any_of(consensus_.get_status().peers, [&](const PeerStatus& peer) {
+      return peer.process.address == address && peer.is_responding;
+    });
+  };
+  return std::ranges::any_of(record->members, [&](const Member& member) {
+    return member.id != 0 && member.address != address_ && !answered_addresses_.contains(member.address) &&
+           (is_poll_due || now < silent_member_deadline_ ||
+            (now < report_deadline_ && is_responding(member.address)));
+  });
 }
 
 bool PeerMonitor::update_members() {
@@ -63,6 +82,9 @@ bool PeerMonitor::update_members() {
   if (record == nullptr || record->members == members_) return false;
   members_ = record->members;
   links_.clear();
+  std::erase_if(answered_addresses_, [this](const Address& address) {
+    return std::ranges::count(members_, address, &Member::address) == 0;
+  });
   std::vector<Member> others;
   std::ranges::copy_if(members_, std::back_inserter(others),
                        [this](const Member& member) { return member.id != 0 && member.address != address_; });
@@ -75,6 +97,7 @@ void PeerMonitor::request_reports() {
     ++links_[member.id].unanswered_count;
     peers_.send_request(member.address, Lane::kControl, kGetPeerReportMethod, {},
                         [this, id = member.id, address = member.address](const CallResult& result) {
+                          answered_addresses_.insert(address);
                           MessageReader reader(result.response());
                           PeerReport report;
                           reader.read_field(report);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "replication/consensus/consensus.h"
 #include "replication/service/checksum_history.h"
@@ -54,6 +55,8 @@ class PeerMonitor {
   void answer_request(ServerCall& call, std::uint64_t cut_off_client_count) const;
   /// Call it on each turn. Throws Error if this replica has diverged.
   void poll(TimePoint now);
+  /// Whether a primary must not start to serve yet, because it lacks the methods of a member that may be up.
+  bool is_awaiting_report(TimePoint now) const;
   /// True on a primary whose backups report each other as silent, so that neither could take over.
   bool are_backups_partitioned() const { return are_backups_partitioned_; }
 
@@ -82,6 +85,12 @@ class PeerMonitor {
   std::map<Address, PeerReport> reports_;
   bool has_new_report_ = false;
   bool was_ever_ready_ = false;
+  /// The members' addresses from which any process has answered.
+  std::set<Address> answered_addresses_;
+  /// The end of the wait for a first report from a member that responds to the log's requests, and from one
+  /// that does not. Only a primary that has never been a backup, as at a cold start, waits for the latter.
+  TimePoint report_deadline_;
+  TimePoint silent_member_deadline_;
   decltype(ShardRecord::members) members_{};
   /// Consecutive rounds in which this backup has differed from the primary, and no third replica has decided.
   int undecided_round_count_ = 0;

@@ -1,6 +1,7 @@
 #include "replication/service/peer_releases.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace crpc::replication::detail {
 
@@ -11,10 +12,23 @@ ReleaseProfile PeerReleases::make_own_profile() const {
 }
 
 void PeerReleases::set_members(std::vector<Member> members) {
-  members_ = std::move(members);
-  std::erase_if(entries_, [this](const auto& entry) {
-    return std::ranges::count(members_, entry.first, &Member::address) == 0;
-  });
+  const std::vector<Member> previous_members = std::exchange(members_, std::move(members));
+  // A move usually keeps the release, so a new address lacks what a removed one has lacked, until it reports.
+  std::optional<Entry> inherited;
+  for (const Member& member : previous_members) {
+    if (std::ranges::count(members_, member.address, &Member::address) > 0) continue;
+    const auto removed = entries_.extract(member.address);
+    if (!removed) continue;
+    const Entry& entry = removed.mapped();
+    if (!inherited) inherited = {{.methods = entry.profile.methods}, entry.round};
+    std::erase_if(inherited->profile.methods, [&](MethodId method) {
+      return !std::ranges::binary_search(entry.profile.methods, method);
+    });
+  }
+  for (const Member& member : members_) {
+    if (inherited && std::ranges::count(previous_members, member.address, &Member::address) == 0)
+      entries_[member.address] = *inherited;
+  }
   update_limits();
 }
 

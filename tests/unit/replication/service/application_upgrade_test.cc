@@ -74,6 +74,58 @@ TEST_F(ApplicationUpgradeTest, ACommandStaysRefusedWhileTheMemberThatLacksItIsPa
   wait_until_healthy();
 }
 
+// See journal/bugs/unknown-profile-bypasses-method-check.md.
+TEST_F(ApplicationUpgradeTest, ACommandStaysRefusedWhileTheMembersThatLackItMove) {
+  start_shard();
+  configure_replica = add_command;
+  restart_replica(0);
+  wait_until_healthy();
+  transfer_primary(0);
+  configure_replica = {};
+  for (const std::size_t index : {1, 2}) cluster->replace_machine(0, index);
+  const ShardAddresses addresses = cluster->get_records()[0].addresses;
+  const auto has_moved = [&] {
+    return std::ranges::equal(cluster->get_records()[0].members, addresses, {}, &Member::address);
+  };
+  ASSERT_TRUE(simulation.run_until([&] { return get_replica(1).get_status().last_index > 0; }));
+  for (int remaining_count = 100; remaining_count > 0; remaining_count -= has_moved() ? 1 : 0)
+    ASSERT_THAT(call_method(session, kAddedMethod, "a"), HasSubstr("has not registered"));
+  wait_until_healthy();
+}
+
+TEST_F(ApplicationUpgradeTest, ACanaryThatWinsAColdStartRefusesItsNewCommand) {
+  options.replica.data_directory = "data";
+  std::vector<std::string> outcomes;
+  Replica* canary = nullptr;
+  options.replica.on_status_change = [&](const ReplicaStatus& status) {
+    if (canary == nullptr || !status.is_serving || status.address != get_node(0).get_address()) return;
+    canary->submit_command(kAddedMethod, as_bytes("a"),
+                           [&](const CallResult& result) { outcomes.push_back(describe_result(result)); });
+  };
+  start_shard();
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    canary = nullptr;
+    for (std::size_t index = 0; index < kReplicaCount; ++index) get_node(index).crash();
+    configure_replica = [&](ListReplica& application) {
+      add_command(application);
+      canary = &application.replica;
+    };
+    get_node(0).start();
+    simulation.run_for(12s);
+    configure_replica = {};
+    // Only the canary gets all three votes.
+    simulation.partition_nodes(get_node(1), get_node(2));
+    for (const std::size_t index : {1, 2}) get_node(index).start();
+    simulation.run_for(2s);
+    simulation.heal_partitions();
+    ASSERT_EQ(count_failed_replicas(), 0U);
+    wait_until_healthy();
+  }
+  canary = nullptr;
+  EXPECT_GE(outcomes.size(), 5U);
+  EXPECT_THAT(outcomes, ::testing::Each(HasSubstr("has not registered")));
+}
+
 class RollbackTest : public ApplicationUpgradeTest, public ::testing::WithParamInterface<const char*> {
  protected:
   std::string submit_added_command(std::string_view caller) {

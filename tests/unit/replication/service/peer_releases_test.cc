@@ -36,5 +36,22 @@ TEST(PeerReleasesTest, ARestartedMemberLacksTheMethodsOfItsPreviousProcessUntilI
   EXPECT_FALSE(methods.at(7)->is_unknown_to_peer);
 }
 
+TEST(PeerReleasesTest, AMovedMemberLacksTheMethodsOfItsPreviousAddressUntilItReports) {
+  MethodRegistry methods;
+  methods.emplace(7, std::make_unique<ReplicatedMethod>(7, PrepareCallback(), RespondCallback()));
+  PeerReleases releases(1, methods, 0);
+  const std::vector members{make_member(2, 2), make_member(3, 3)};
+  releases.set_members(members);
+  releases.record_profile(members[0].address, ReleaseProfile{2, kMaxEntryVersion, {7}, 0});
+  releases.record_profile(members[1].address, ReleaseProfile{3, kMaxEntryVersion, {}, 0});
+  const std::vector moved_members{make_member(4, 4), make_member(5, 5)};
+  releases.set_members(moved_members);
+  for (const Member& member : moved_members) {
+    EXPECT_TRUE(methods.at(7)->is_unknown_to_peer);
+    releases.record_profile(member.address, ReleaseProfile{member.id, kMaxEntryVersion, {7}, 0});
+  }
+  EXPECT_FALSE(methods.at(7)->is_unknown_to_peer);
+}
+
 }  // namespace
 }  // namespace crpc::replication::detail
