@@ -34,6 +34,9 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A transfer just after a change of the primary was refused](transfer-refused-after-a-takeover.md)
 - [After late answers, one lost datagram fails a call (partly open)](lost-request-after-late-answers.md)
 - [`recover` discarded the only copy while it was loading](recover-discards-loading-replica.md)
+- [`recover` took a joiner for a member if it was the best copy](recover-takes-a-joiner-for-a-member.md)
+- [`recover` said that a shard needs no recovery just after the store was lost](recover-denies-a-lost-record.md)
+- [A move or a cold start let a command into the log that other members lacked](unknown-profile-bypasses-method-check.md)
 - [`recover` counted two copies of one directory as two members](recover-counts-one-directory-twice.md)
 - [A second recovery executes calls that the first one rejected (open)](second-recovery-executes-rejected-calls.md)
 - [`recover` missed a backup that had not timed out yet](recover-misses-a-silent-backup.md)

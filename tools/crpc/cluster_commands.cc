@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <future>
 #include <sstream>
 #include <thread>
 
@@ -15,6 +16,9 @@ namespace crpc_tool {
 namespace {
 
 namespace replication = crpc::replication;
+
+/// Includes a replica's reconnection to a store that has just restarted.
+constexpr std::chrono::seconds kMaxStoreReadTime(5);
 
 std::vector<replication::ShardRecord> load_records(const Arguments& arguments,
                                                    const ClusterArguments& cluster) {
@@ -68,6 +72,20 @@ class ShardOperation {
   /// Returns the state before the operation.
   const ShardReport& get_report() const { return report_; }
 
+  /// Reads the record again, to tell a store that has lost it from a replica that has just written one.
+  void check_store(const ClusterArguments& cluster) {
+    std::promise<replication::StoreReply> promise;
+    std::future<replication::StoreReply> future = promise.get_future();
+    const auto store = replication::open_store(cluster.store, cluster.etcd);
+    store->read_record(arguments_.service_name, cluster.shard_index,
+                       [&](replication::StoreReply reply) { promise.set_value(std::move(reply)); });
+    const replication::StoreReply reply = future.get();
+    if (!reply.error.empty()) throw replication::StoreError(reply.error);
+    if (reply.records.empty())
+      throw replication::StoreError(fmt::format("the record of shard {} was removed", cluster.shard_index));
+    report_.check_store(reply.records.front(), reply.store_id);
+  }
+
   ExitCode transfer_primary(const crpc::Address& primary, const crpc::Address& target) {
     const auto result = call_replica(replication::kTransferPrimary, {target}, primary);
     if (is_refusal(result)) return report_refusal(primary, result);
@@ -78,10 +96,20 @@ class ShardOperation {
     const replication::RecoveryPlan& plan = proposal.plan;
     replication::Epoch min_epoch = (replication::get_recovery_generation(plan.known_epoch) + 1)
                                    << replication::kRecoveryGenerationShift;
-    auto result = call_replica(replication::kExecuteRecoveryPlan, plan, proposal.source);
-    if (result.status == crpc::Status::kUnknownMethod) {  // A replica of an earlier release.
-      min_epoch = plan.known_epoch + 1;
-      result = call_replica(replication::kRecoverShard, {plan.last_epoch, plan.last_index}, proposal.source);
+    // The replica refuses until it has read the outdated record too, which each request makes it do.
+    const auto deadline = std::chrono::steady_clock::now() + std::min(wait_time_, kMaxStoreReadTime);
+    EmptyResult result;
+    while (true) {
+      result = call_replica(replication::kExecuteRecoveryPlan, plan, proposal.source);
+      if (result.status == crpc::Status::kUnknownMethod) {  // A replica of an earlier release.
+        min_epoch = plan.known_epoch + 1;
+        result =
+            call_replica(replication::kRecoverShard, {plan.last_epoch, plan.last_index}, proposal.source);
+      }
+      if (!is_refusal(result) || !report_.is_store_outdated || !plan.is_lossless ||
+          std::chrono::steady_clock::now() > deadline)
+        break;
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
     }
     if (is_refusal(result)) return report_refusal(proposal.source, result);
     replication::ShardRecord record = report_.record;
@@ -225,6 +253,7 @@ ExitCode run_shard_replace(const Arguments& arguments, const ClusterArguments& c
 ExitCode run_shard_recover(const Arguments& arguments, const ClusterArguments& cluster) {
   std::this_thread::sleep_for(compute_discovery_delay(ShardOperation(arguments, cluster).get_report()));
   ShardOperation operation(arguments, cluster);
+  operation.check_store(cluster);
   const ShardReport& report = operation.get_report();
   Json details = describe_shard(report);
   if (!arguments.prints_json) print_shard_table({report});

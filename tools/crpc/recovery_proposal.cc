@@ -112,45 +112,30 @@ void describe_possible_loss(const ShardReport& report, const crpc::replication::
     }
     proposal.possibly_better_copies.push_back(replica.address);
   }
-  if (!best_copy.store_error.empty())
+  if (!best_copy.store_error.empty() || report.is_store_outdated)
     text +=
-        " If the shard has moved since the store's record, first start the replicas at its new addresses.";
+        " If the shard has moved since the store's record, first start the replicas at its new "
+        "addresses, after 'crpc shard replace' for each.";
 }
 
 /// Whether the store proves that no primary has followed that of the last entry of `best_copy`.
 bool is_last_epoch(const ShardReport& report, const crpc::replication::ReplicaStatus& best_copy) {
   return report.get_epoch() == best_copy.last_epoch && report.record.epoch == best_copy.last_epoch &&
-         best_copy.store_error.empty();
+         best_copy.store_error.empty() && !report.is_store_outdated;
 }
 
-/// Whether `status` is of a member of `record`, or of a process with its directory or a copy of that.
-bool has_member_data(const crpc::replication::ShardRecord& record,
-                     const crpc::replication::ReplicaStatus& status) {
-  return std::ranges::any_of(record.members, [&](const crpc::replication::Member& member) {
-    return member.id == status.member_id ||
-           (member.directory_id != 0 && member.directory_id >> 32 == status.directory_id >> 32);
-  });
-}
-
-/// Returns the last index of `best_copy` that no later primary can have rejected.
+/// Returns the last index of `best_copy` that no later primary can have rejected. The number of copies proves
+/// nothing: a directory, even a member's, can have received its entries as a joiner's.
 std::uint64_t find_last_safe_index(const ShardReport& report,
                                    const crpc::replication::ReplicaStatus& best_copy) {
   using crpc::replication::get_recovery_generation;
   std::uint64_t index = best_copy.known_commit_index.value_or(best_copy.commit_index);
-  const bool is_record_current = report.record.epoch == report.get_epoch() && best_copy.store_error.empty();
   for (const ReplicaReport& replica : report.replicas) {
     if (!replica.status || &*replica.status == &best_copy || report.is_foreign(replica)) continue;
     const crpc::replication::ReplicaStatus& copy = *replica.status;
     // A recovery may have discarded what an earlier generation has committed.
     if (get_recovery_generation(copy.last_epoch) == get_recovery_generation(best_copy.last_epoch))
       index = std::max(index, copy.known_commit_index.value_or(0));
-    // Version 0.2.0 states no id, and its directories do not tell a joiner from a member.
-    const bool is_member = is_record_current ? copy.member_id == 0 || has_member_data(report.record, copy)
-                                             : !copy.known_commit_index;
-    const bool is_same_directory =
-        copy.directory_id != 0 && copy.directory_id >> 32 == best_copy.directory_id >> 32;
-    if (is_member && !is_same_directory && copy.last_epoch == best_copy.last_epoch)
-      index = std::max(index, copy.last_index);
   }
   return index;
 }
@@ -226,7 +211,7 @@ RecoveryProposal propose_recovery(const ShardReport& report, std::string_view ch
     return {crpc::replication::describe_awaited_shards(report.awaited_shards)};
   const bool is_serving = best_copy == report.find_primary();
   const ReplicaReport* reporter = find_loss_reporter(report);
-  if (is_serving && status.store_error.empty() && reporter == nullptr)
+  if (is_serving && status.store_error.empty() && !report.is_store_outdated && reporter == nullptr)
     return {"the shard serves calls, and needs no recovery"};
 
   RecoveryProposal proposal{.source = best_copy->address,

@@ -1,6 +1,7 @@
 #include "shard_state.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace crpc_tool {
@@ -97,12 +98,14 @@ const ReplicaReport* ShardReport::find_primary() const {
 const ReplicaReport* ShardReport::find_best_copy() const {
   if (const ReplicaReport* primary = find_primary()) return primary;
   const ReplicaReport* best_copy = nullptr;
-  std::pair<crpc::replication::Epoch, std::uint64_t> best_position;
+  std::tuple<crpc::replication::Epoch, std::uint64_t, bool> best_position;
   for (const ReplicaReport& replica : replicas) {
     if (!replica.status || replica.status->role == crpc::replication::ReplicaRole::kFailed ||
         !replica.status->has_state || is_foreign(replica))
       continue;
-    const std::pair position(replica.status->last_epoch, replica.status->last_index);
+    // Only a copy that knows its commits lets the operator discard the undecided entries.
+    const std::tuple position(replica.status->last_epoch, replica.status->last_index,
+                              replica.status->known_commit_index.has_value());
     if (best_copy != nullptr && position <= best_position) continue;
     best_copy = &replica;
     best_position = position;
@@ -120,6 +123,15 @@ const ReplicaReport* ShardReport::find_better_unusable_copy() const {
       return &replica;
   }
   return nullptr;
+}
+
+void ShardReport::check_store(const crpc::replication::ShardRecord& stored,
+                              crpc::replication::StoreId store_id) {
+  const ReplicaReport* best_copy = find_best_copy();
+  if (best_copy == nullptr || !best_copy->status) return;
+  const crpc::replication::ReplicaStatus& status = *best_copy->status;
+  is_store_outdated = stored.store_id != store_id || status.epoch > stored.epoch ||
+                      (status.record && is_lost_record(*status.record, stored));
 }
 
 bool ShardReport::is_healthy() const {

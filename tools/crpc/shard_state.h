@@ -27,7 +27,11 @@ struct ShardReport {
   std::vector<ReplicaReport> replicas;
   /// The other shards that a new service waits for. The replicas' own list can be older.
   std::vector<std::uint32_t> awaited_shards;
+  /// Set by check_store. A replica notices that only at its next read of the store.
+  bool is_store_outdated = false;
 
+  /// Sets `is_store_outdated`. `stored` and `store_id` must have been read after the statuses.
+  void check_store(const crpc::replication::ShardRecord& stored, crpc::replication::StoreId store_id);
   /// Adds the processes that the record or a status names, without a status. Call it until it adds none.
   void add_missing_replicas();
   /// Whether `replica` has the data of another cluster than a record that has committed entries.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "crpc/replication/recovery.h"
+
 namespace crpc::replication::detail {
 namespace {
 
@@ -49,11 +51,8 @@ constexpr CallError kShardRolledBack{Status::kUnavailable,
 constexpr CallError kConnectionNotOpened{
     Status::kTimeout, {"the shard's primary has not opened the connection within the call's timeout"}};
 
-/// The absence of a completion record proves nothing about a call that a handler may have run.
-ResolvedOutcome make_unrecorded_outcome() {
-  return {
-      Status::kOutcomeUnknown, Execution::kUnknown, 0,
-      as_bytes("the connection has ended, and its primary had not listed the method as a replicated one")};
+ResolvedOutcome make_unknown_outcome(std::string_view reason) {
+  return {Status::kOutcomeUnknown, Execution::kUnknown, 0, as_bytes(reason)};
 }
 
 /// True if `connection` repeats its HELLO or probes, and nothing that it has sent in the `min_age` before
@@ -736,12 +735,17 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
     for (std::size_t index = 0; index < response->outcomes.size(); ++index) {
       const bool is_replicated = !ended.replicated_methods ||
                                  std::ranges::binary_search(*ended.replicated_methods, calls[index].method);
-      const ResolvedOutcome& outcome = response->outcomes[index];
+      ResolvedOutcome outcome = response->outcomes[index];
       if (outcome.status == Status::kOk) witness_.record_success(connection_id, calls[index]);
-      retained_calls_.resolve_call(
-          connection_id, calls[index].sequence,
-          is_replicated || outcome.execution != Execution::kNotExecuted ? outcome : make_unrecorded_outcome(),
-          now);
+      // The absence of a completion record proves nothing about a call that ran outside this log.
+      if (outcome.execution == Execution::kNotExecuted && !is_replicated) {
+        outcome = make_unknown_outcome(
+            "the connection has ended, and its primary had not listed the method as a replicated one");
+      } else if (outcome.execution == Execution::kNotExecuted &&
+                 get_recovery_generation(ended.epoch) < response->first_intact_generation.value_or(0)) {
+        outcome = make_unknown_outcome("the shard was recovered from a copy that may lack the call");
+      }
+      retained_calls_.resolve_call(connection_id, calls[index].sequence, outcome, now);
     }
   };
   CallCallback callback = make_callback(connection_id, connection, std::move(apply_outcomes));

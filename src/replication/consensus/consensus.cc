@@ -659,6 +659,10 @@ std::string Consensus::request_recovery(const RecoveryRequest& request) {
   return implementation_->request_recovery(request);
 }
 
+std::uint64_t Consensus::get_first_intact_generation() const {
+  return implementation_->recovery_.get_first_intact_generation();
+}
+
 bool Consensus::is_ready() const { return implementation_->is_ready(); }
 
 ConsensusStatus Consensus::get_status() const { return implementation_->get_status(); }

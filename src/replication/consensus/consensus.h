@@ -143,6 +143,8 @@ class Consensus {
   /// whatever that lacks. It also rewrites a record that was restored from a backup or created anew. Returns
   /// why that is impossible, or an empty string. The shard serves once a second process has joined.
   std::string request_recovery(const RecoveryRequest& request = {});
+  /// Returns the first recovery generation of which this primary is known to have every committed entry.
+  std::uint64_t get_first_intact_generation() const;
 
   /// True for a serving primary, and for a member that hears its primary and has received its entries. Unlike
   /// ConsensusStatus::is_ready, it ignores whether they are synced and applied.

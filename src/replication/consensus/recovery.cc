@@ -18,14 +18,18 @@ constexpr Epoch kMaxKnownEpoch = Epoch{1} << 61;
 }  // namespace
 
 std::string Recovery::start_recovery(const RecoveryRequest& request, bool is_serving) {
+  records_.request_read();  // The operator may just have restored the store or changed the addresses.
   const LogPosition last = process_.log.get_last_position();
   if (const std::optional<LogPosition>& expected = request.last_position;
       expected && (last.epoch != expected->epoch || last.index < expected->index)) {
     return fmt::format("the log now ends with entry {} of epoch {}, not with entry {} of epoch {}",
                        last.index, last.epoch, expected->index, expected->epoch);
   }
-  if (is_serving && !records_.is_store_outdated() && !(request.plan && request.plan->accepts_reported_loss))
-    return "the shard is serving, and its record is current";
+  if (is_serving && !records_.is_store_outdated() && !(request.plan && request.plan->accepts_reported_loss)) {
+    return records_.get_error().empty()
+               ? "the shard is serving, and its record was current at the last read of the store"
+               : "the shard is serving, but cannot read its record: " + records_.get_error();
+  }
   const ShardRecord* stored = records_.get_stored_record();
   if (stored == nullptr) {
     return records_.is_store_outdated()
@@ -61,8 +65,11 @@ std::string Recovery::start_recovery(const RecoveryRequest& request, bool is_ser
   pending_ = {*plan, draw_epoch(known_epoch, request.unix_seconds), records_.get_store_id(),
               plan->is_lossless ? process_.round + 1 : 0,
               process_.now + kRecoveryTimeouts * process_.options.election_timeout};
-  if (!plan->is_lossless) max_indexes_[get_recovery_generation(pending_->epoch)] = plan->max_index;
-  records_.request_read();  // The operator may just have changed the addresses.
+  if (plan->is_lossless) {
+    intact_generations_[pending_->epoch] = get_first_intact_generation();
+  } else {
+    max_indexes_[get_recovery_generation(pending_->epoch)] = plan->max_index;
+  }
   send_swap();
   return {};
 }
@@ -78,6 +85,11 @@ void Recovery::discard_entries(Epoch epoch) {
   // The primary's first entry then drops them from the disk.
   if (const auto node = max_indexes_.extract(get_recovery_generation(epoch)))
     log.truncate(std::clamp(node.mapped(), log.get_commit_index(), log.get_last_index()));
+}
+
+std::uint64_t Recovery::get_first_intact_generation() const {
+  const auto entry = intact_generations_.find(process_.get_epoch());
+  return entry != intact_generations_.end() ? entry->second : get_recovery_generation(process_.get_epoch());
 }
 
 std::string Recovery::check_record(const ShardRecord& stored) const {

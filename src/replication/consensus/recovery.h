@@ -25,6 +25,8 @@ class Recovery {
   void handle_tick();
   /// Precedes a candidacy in `epoch`. If that starts a recovery, drops the entries that its plan excludes.
   void discard_entries(Epoch epoch);
+  /// See Consensus::get_first_intact_generation.
+  std::uint64_t get_first_intact_generation() const;
 
  private:
   struct PendingRecovery {
@@ -50,6 +52,8 @@ class Recovery {
   std::optional<PendingRecovery> pending_;
   /// RecoveryPlan::max_index by generation, for each swap that can still land.
   std::map<std::uint64_t, LogIndex> max_indexes_;
+  /// get_first_intact_generation by the epoch of each lossless recovery of this process.
+  std::map<Epoch, std::uint64_t> intact_generations_;
 };
 
 }  // namespace crpc::replication::detail::agreement

@@ -47,7 +47,7 @@ static auto tie_fields(FieldOrder, ResolvedOutcome& value) {
   return std::tie(value.status, value.execution, value.error_code, value.payload);
 }
 static auto tie_fields(FieldOrder, ResolveResponse& value) {
-  return std::tie(value.outcomes, value.has_withheld_response);
+  return std::tie(value.outcomes, value.has_withheld_response, value.first_intact_generation);
 }
 
 namespace {

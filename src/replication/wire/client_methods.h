@@ -201,6 +201,9 @@ struct ResolveResponse {
   std::vector<ResolvedOutcome> outcomes;
   /// The only outcome is Status::kResponseTooLarge, in place of a response that kFetchResponseMethod returns.
   TailField<bool> has_withheld_response{};
+  /// If the connection was opened in an earlier recovery generation, a call without a completion record may
+  /// have run in a copy that the recovery has left out, and a later recovery can bring that copy back.
+  TailField<std::uint64_t> first_intact_generation{};
 };
 
 /// `Message` is one of the requests and responses above.

@@ -204,6 +204,14 @@ TEST_F(ShardCommandsTest, RecoverRewritesALostStoreWhileTheShardServesAndAfterIt
   }
 }
 
+TEST_F(ShardCommandsTest, RecoverSucceedsImmediatelyAfterTheLossOfTheStore) {
+  start_shard();
+  std::filesystem::remove_all(directory.get_path("store"));
+  ASSERT_EQ(run_tool("cluster create", format_shard(0)).exit_code, 0);
+  const CommandResult result = run_with_key("shard recover", "--shard 0 --accept-loss-after none");
+  EXPECT_EQ(result.exit_code, 0) << result.error_output;
+}
+
 TEST_F(ShardCommandsTest, RecoverFindsAPrimaryThatTheRestoredRecordLacks) {
   start_shard();
   const std::uint64_t update_count = run_load();

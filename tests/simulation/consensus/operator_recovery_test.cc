@@ -344,6 +344,54 @@ TEST_F(OperatorRecoveryTest, RecoveryDiscardsAnEntryThatOnlyAJoinerAlsoHas) {
   EXPECT_EQ(propose_recovery().plan.max_index, commit_index);
 }
 
+// See journal/bugs/recover-takes-a-joiner-for-a-member.md.
+TEST_F(OperatorRecoveryTest, RecoveryFromAJoinerDiscardsAnEntryThatOnlyThePrimaryAlsoHas) {
+  start_operated_shard();
+  const LogIndex commit_index = leave_rejected_entry_on_joiner();
+  run_for(seconds(2));
+  crpc_tool::ShardReport report = tool->fetch_report();
+  std::ranges::reverse(report.replicas);
+  const crpc_tool::RecoveryProposal proposal = SimulatedOperator::choose_proposal(report);
+  ASSERT_EQ(proposal.source, get_node_address(kD));
+  EXPECT_EQ(proposal.plan.max_index, commit_index);
+}
+
+TEST_F(OperatorRecoveryTest, JoinerOnACopyOfAMembersDirectoryDecidesNoEntry) {
+  start_operated_shard();
+  shard->get_disk(kD).restore_image(shard->get_disk(kC).save_image());
+  const LogIndex commit_index = leave_rejected_entry_on_joiner();
+  run_for(seconds(2));
+  ASSERT_EQ(get_status(kD).self.directory_id >> 32, get_record().members[2].directory_id >> 32);
+  EXPECT_EQ(propose_recovery().plan.max_index, commit_index);
+}
+
+TEST_F(OperatorRecoveryTest, ToolPrefersAnEqualCopyThatKnowsItsCommits) {
+  start_operated_shard();
+  const LogIndex commit_index = leave_rejected_entry_on_joiner();
+  run_for(seconds(2));
+  crpc_tool::ShardReport report = tool->fetch_report();
+  report.replicas.front().status.value().known_commit_index.reset();
+  EXPECT_EQ(SimulatedOperator::choose_proposal(report).plan.max_index, commit_index);
+}
+
+// See journal/bugs/recover-denies-a-lost-record.md.
+TEST_F(OperatorRecoveryTest, ToolNoticesALostOrRestoredStoreBeforeThePrimary) {
+  start_operated_shard();
+  for (const bool is_restored : {false, true}) {
+    if (is_restored) {
+      shard->get_store().set_records(kService, {get_record()});
+    } else {
+      shard->get_store().create_cluster(kService, {get_record().addresses});
+    }
+    const crpc_tool::RecoveryProposal proposal = propose_recovery();
+    ASSERT_EQ(proposal.confirmation, "none");
+    ASSERT_THAT(tool->execute_proposal(proposal), HasSubstr("at the last read of the store"));
+    run_for(milliseconds(20));
+    recover_shard();
+    expect_convergence();
+  }
+}
+
 TEST_F(OperatorRecoveryTest, RecoveryOnARestoredStoreDiscardsAnEntryThatOnlyAJoinerAlsoHas) {
   start_operated_shard();
   const LogIndex commit_index = leave_rejected_entry_on_joiner();

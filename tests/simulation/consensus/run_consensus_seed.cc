@@ -98,6 +98,9 @@ class SeedRun {
 
   void schedule_supervision() {
     faults_->supervise_processes();
+    // A rollback of the store can hide an epoch, and a restored disk can hide an entry from a cold start.
+    if (!may_roll_back_store_ && !faults_->has_store_lost_data() && !faults_->has_restored_disk())
+      operator_.check_kept_entries();
     shard_.get_events().schedule_task(random_.draw_duration({}, timeout_ / 2),
                                       [this] { schedule_supervision(); });
   }
@@ -110,6 +113,7 @@ class SeedRun {
 
   /// Only the safety checks apply.
   void check_store_rollback() {
+    may_roll_back_store_ = true;
     faults_->prepare_store_rollback();
     faults_->start_faults();
     shard_.get_events().run_for(30 * timeout_);
@@ -254,6 +258,7 @@ class SeedRun {
   SimulatedOperator operator_{shard_};
   std::optional<FaultSchedule> faults_;
   int silent_refusal_count_ = 0;
+  bool may_roll_back_store_ = false;
 };
 
 }  // namespace

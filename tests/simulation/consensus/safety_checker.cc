@@ -29,15 +29,18 @@ void SafetyChecker::check_safe_position(const LogPosition& position) {
   check_safe_positions();
 }
 
+bool SafetyChecker::is_rejected(const LogPosition& position) const {
+  const auto later = first_indexes_.upper_bound(position.epoch);
+  return position.epoch >= first_epoch_ && later != first_indexes_.end() && later->second <= position.index &&
+         get_recovery_generation(later->first) == get_recovery_generation(position.epoch);
+}
+
 void SafetyChecker::check_safe_positions() const {
   for (const auto& [epoch, index] : safe_indexes_) {
-    const auto later = first_indexes_.upper_bound(epoch);
-    if (later == first_indexes_.end() || later->second > index ||
-        get_recovery_generation(later->first) != get_recovery_generation(epoch))
-      continue;
+    if (!is_rejected({epoch, index})) continue;
     throw Violation("rejected-entry",
                     fmt::format("a recovery would execute entry {} of epoch {}, which epoch {} has replaced",
-                                index, epoch, later->first));
+                                index, epoch, first_indexes_.upper_bound(epoch)->first));
   }
 }
 

@@ -35,6 +35,8 @@ class SafetyChecker {
 
   /// A process in `process_epoch` has reached the state `hash` with the entry at `position`.
   void check_applied_entry(Epoch process_epoch, const LogPosition& position, std::uint64_t hash);
+  /// Whether a takeover has committed another entry at `position` or before it.
+  bool is_rejected(const LogPosition& position) const;
   /// A process states that no later primary can reject the entries up to `position`.
   void check_safe_position(const LogPosition& position);
   /// A restore has destroyed a directory that may have stated them.

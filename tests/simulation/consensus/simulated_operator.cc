@@ -41,6 +41,7 @@ crpc_tool::ShardReport SimulatedOperator::fetch_report() const {
       replica.status.emplace(make_replica_status(process->get_consensus())).reported_loss = reported_loss;
     }
   }
+  report.check_store(report.record, shard_.get_store().get_store_id());
   return report;
 }
 
@@ -69,6 +70,30 @@ std::string SimulatedOperator::execute_proposal(const crpc_tool::RecoveryProposa
   shard_.print_trace("{} is told to recover: {} {}", get_node_name(node_index), proposal.description, error);
   if (error.empty()) shard_.set_loss_accepted(process.get_id(), accepts_loss && !plan.is_lossless);
   return error;
+}
+
+void SimulatedOperator::check_kept_entries() const {
+  SafetyChecker& checker = shard_.get_checker();
+  std::vector<crpc_tool::ReplicaReport> copies;
+  for (std::size_t node_index = 0; node_index < kNodeCount; ++node_index) {
+    SimulatedProcess* process = shard_.get_process(node_index);
+    if (process != nullptr && checker.is_rejected(process->get_consensus().get_last_position()))
+      copies.push_back({get_node_address(node_index), make_replica_status(process->get_consensus())});
+  }
+  const std::optional<ShardRecord> record = copies.empty() ? std::nullopt : shard_.get_stored_record();
+  if (!record) return;
+  for (std::size_t count = 0; count < copies.size(); ++count) {
+    std::ranges::rotate(copies, copies.begin() + 1);
+    crpc_tool::ShardReport report{*record, copies};
+    report.check_store(*record, shard_.get_store().get_store_id());
+    const crpc_tool::RecoveryProposal proposal = choose_proposal(report);
+    const RecoveryPlan& plan = proposal.plan;
+    if (!proposal.refusal.empty() || plan.is_lossless ||
+        !report.find_best_copy()->status.value().known_commit_index)
+      continue;
+    if (checker.is_rejected({plan.last_epoch, std::min(plan.last_index, plan.max_index)}))
+      throw Violation("rejected-entry", "a later epoch has replaced a kept entry: " + proposal.description);
+  }
 }
 
 void SimulatedOperator::check_proposal(const crpc_tool::RecoveryProposal& proposal) const {

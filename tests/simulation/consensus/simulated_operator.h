@@ -25,6 +25,9 @@ class SimulatedOperator {
   static crpc_tool::RecoveryProposal choose_proposal(const crpc_tool::ShardReport& report,
                                                      bool discards_entries = true);
   std::string recover_shard() { return execute_proposal(choose_proposal(fetch_report())); }
+  /// Throws Violation if the tool would keep a rejected entry without asking, were all processes lost except
+  /// those that have such an entry.
+  void check_kept_entries() const;
   /// Throws Violation if a running process has a better copy than the source, and the proposal names none.
   void check_proposal(const crpc_tool::RecoveryProposal& proposal) const;
 
