@@ -4,6 +4,7 @@
 
 #include "replication/consensus/member_set.h"
 #include "simulation/consensus/fault_schedule.h"
+#include "simulation/consensus/resource_faults.h"
 
 namespace crpc::replication::detail::simulation {
 namespace {
@@ -40,11 +41,13 @@ bool assumes_one_history(const Violation& violation) {
 
 class SeedRun {
  public:
-  SeedRun(std::uint64_t seed, const ShardOptions& options)
+  SeedRun(std::uint64_t seed, const ShardOptions& options, bool has_resource_faults)
       : shard_(seed, options),
         random_(shard_.get_random()),
         timeout_(options.consensus.election_timeout),
-        mean_call_gap_(milliseconds(4 << random_.draw_integer(0, 3))) {}
+        mean_call_gap_(milliseconds(4 << random_.draw_integer(0, 3))) {
+    if (has_resource_faults) resource_faults_.emplace(shard_, random_.draw_integer());
+  }
 
   SeedResult run_seed() {
     SeedResult result;
@@ -56,8 +59,10 @@ class SeedRun {
       // Some recoveries happen under further faults, and a shard that has had one may get another.
       do {
         faults_->start_faults();
+        if (resource_faults_) resource_faults_->start_faults();
         shard_.get_events().run_for(timeout_ * random_.draw_integer(6, 36));
         faults_->end_faults();
+        if (resource_faults_) resource_faults_->end_faults();
       } while (!check_liveness() || random_.draw_event(was_recovered() ? 0.4 : 0.1));
       if (random_.draw_event(0.25)) check_store_rollback();
     } catch (const Violation& violation) {
@@ -90,7 +95,8 @@ class SeedRun {
         if (process == nullptr) continue;
         if (random_.draw_event(0.6)) process->submit_query();
 
-        while (random_.draw_event(0.45)) process->submit_command(8);
+        while (random_.draw_event(0.45))
+          process->submit_command(resource_faults_ ? resource_faults_->draw_payload_bytes() : 8);
       }
       schedule_call();
     });
@@ -257,16 +263,17 @@ class SeedRun {
   const Duration mean_call_gap_;
   SimulatedOperator operator_{shard_};
   std::optional<FaultSchedule> faults_;
+  std::optional<ResourceFaults> resource_faults_;
   int silent_refusal_count_ = 0;
   bool may_roll_back_store_ = false;
 };
 
 }  // namespace
 
-SeedResult run_consensus_seed(std::uint64_t seed, int trace_level) {
+SeedResult run_consensus_seed(std::uint64_t seed, int trace_level, bool has_resource_faults) {
   FaultGenerator random(seed);
   const ShardOptions options = draw_shard_options(random, trace_level);
-  return SeedRun(random.draw_integer(), options).run_seed();
+  return SeedRun(random.draw_integer(), options, has_resource_faults).run_seed();
 }
 
 }  // namespace crpc::replication::detail::simulation

@@ -15,7 +15,8 @@ struct SeedResult {
   bool was_recovered = false;
 };
 
-/// Runs one shard under random faults, and then without any until it is healthy. It depends only on `seed`.
-SeedResult run_consensus_seed(std::uint64_t seed, int trace_level = 0);
+/// Runs one shard under random faults, and then without any until it is healthy. It depends only on `seed`,
+/// and on whether it also has ResourceFaults.
+SeedResult run_consensus_seed(std::uint64_t seed, int trace_level = 0, bool has_resource_faults = false);
 
 }  // namespace crpc::replication::detail::simulation

@@ -23,6 +23,13 @@ TEST_P(ConsensusSeedsTest, KeepsEveryPromise) {
   EXPECT_GT(total.snapshots, kSeedsPerTest);
 }
 
+TEST_P(ConsensusSeedsTest, KeepsEveryPromiseWithResourceFaults) {
+  for (int seed = GetParam() * kSeedsPerTest; seed < (GetParam() + 1) * kSeedsPerTest; ++seed) {
+    EXPECT_EQ(run_consensus_seed(seed, 0, /*has_resource_faults=*/true).violation, "")
+        << "replay: crpc-simulate-consensus --limits -v --seed " << seed;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Ranges, ConsensusSeedsTest, ::testing::Range(0, 4));
 
 /// See journal/bugs/interrupted-copy-blocks-takeover.md.

@@ -20,6 +20,7 @@ int main(int argument_count, char** arguments) {
   std::uint64_t max_failure_count = 10;
   unsigned job_count = 1;
   int trace_level = 0;
+  bool has_resource_faults = false;
   CLI::App app("Runs the agreement protocol of one shard under random faults, in virtual time.");
   app.add_option("--seed", first_seed, "The first seed")->capture_default_str();
   app.add_option("--seed-count", seed_count, "How many seeds to run")->capture_default_str();
@@ -27,6 +28,8 @@ int main(int argument_count, char** arguments) {
       ->capture_default_str();
   app.add_option("--jobs", job_count, "Threads")->check(CLI::Range(1, 1024))->capture_default_str();
   app.add_flag("-v,--trace", trace_level, "Print faults, roles and records; twice, also each message");
+  app.add_flag("--limits", has_resource_faults,
+               "Add slow apply, slow links, large entries and failing snapshots");
   CLI11_PARSE(app, argument_count, arguments);
 
   std::atomic<std::uint64_t> next_offset = 0;
@@ -38,7 +41,7 @@ int main(int argument_count, char** arguments) {
   const auto run_seeds = [&] {
     for (std::uint64_t offset = 0;
          failure_count < max_failure_count && (offset = next_offset++) < seed_count;) {
-      const SeedResult result = run_consensus_seed(first_seed + offset, trace_level);
+      const SeedResult result = run_consensus_seed(first_seed + offset, trace_level, has_resource_faults);
       const std::lock_guard lock(mutex);
       ++run_count;
       recovery_count += result.was_recovered;

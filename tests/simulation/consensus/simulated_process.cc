@@ -153,7 +153,7 @@ void SimulatedProcess::run_turn() {
   state_.collect_snapshot();
   const TimePoint poll_time = consensus_->poll(now);
   observe_role();
-  while (const std::optional<CommittedEntry> committed = consensus_->take_committed_entry()) {
+  while (const std::optional<CommittedEntry> committed = take_due_entry()) {
     state_.apply_entry(*committed);
     shard_.record_applied_entry(node_index_, epoch_, *committed, state_.get_hash());
   }
@@ -168,6 +168,16 @@ void SimulatedProcess::run_turn() {
     process.observe_safe_position();
     process.run_input([] {});
   });
+}
+
+// A serving primary is exempt, because the check of queries takes an entry for confirmed once anybody has
+// applied it.
+std::optional<CommittedEntry> SimulatedProcess::take_due_entry() {
+  const Duration time = shard_.get_events().get_time();
+  if (time < last_apply_time_ + apply_time_ && !consensus_->is_serving()) return std::nullopt;
+  std::optional<CommittedEntry> committed = consensus_->take_committed_entry();
+  if (committed) last_apply_time_ = time;
+  return committed;
 }
 
 void SimulatedProcess::observe_safe_position() {

@@ -27,6 +27,8 @@ class SimulatedProcess final : public ConsensusHost {
   const ModelState& get_state() const { return state_; }
   /// Applies to the sources and sinks that are created from now on.
   void set_snapshot_shape(const SnapshotShape& shape) { state_.set_shape(shape); }
+  /// Unless it serves, it applies at most one entry per `apply_time`.
+  void set_apply_time(Duration apply_time) { apply_time_ = apply_time; }
   bool is_paused() const { return pause_count_ > 0; }
   /// The last entry that it has on disk, or in memory if it has no disk. Entries without the state that
   /// precedes them count for nothing.
@@ -76,6 +78,8 @@ class SimulatedProcess final : public ConsensusHost {
   template <class Task>
   void schedule_task(Duration delay, Task task);
   void run_turn();
+  /// Returns nothing while the previous entry still takes its time.
+  std::optional<CommittedEntry> take_due_entry();
   void observe_role();
   void observe_safe_position();
 
@@ -89,6 +93,8 @@ class SimulatedProcess final : public ConsensusHost {
   std::unique_ptr<ObservedStorage> storage_;
   std::optional<Consensus> consensus_;
 
+  Duration apply_time_{};
+  Duration last_apply_time_{};
   bool has_timer_ = false;
   int pause_count_ = 0;
   std::vector<std::function<void()>> paused_inputs_;

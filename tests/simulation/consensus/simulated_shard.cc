@@ -191,14 +191,19 @@ void SimulatedShard::send_packet(const Packet& packet, Lane lane) {
   const NetworkFaults& faults = options_.network;
   if (block_counts_[packet.sender_index][packet.receiver_index][static_cast<std::size_t>(lane)] > 0) return;
   if (packet.is_request && request_filter_ && !request_filter_(packet.message)) return;
+  Link& link = links_[packet.receiver_index];
+  Duration& idle_time = link.idle_times[static_cast<std::size_t>(lane)];
+  idle_time = std::max(idle_time, events_.get_time()) +
+              link.byte_time * static_cast<std::int64_t>(packet.message.size());
+  const Duration queue_delay = idle_time - events_.get_time();
   if (!random_.draw_event(faults.loss_probability))
-    schedule_packet(packet, random_.draw_event(faults.late_probability));
-  if (random_.draw_event(faults.duplicate_probability)) schedule_packet(packet, true);
+    schedule_packet(packet, queue_delay, random_.draw_event(faults.late_probability));
+  if (random_.draw_event(faults.duplicate_probability)) schedule_packet(packet, queue_delay, true);
 }
 
-void SimulatedShard::schedule_packet(const Packet& packet, bool is_late) {
+void SimulatedShard::schedule_packet(const Packet& packet, Duration queue_delay, bool is_late) {
   const NetworkFaults& faults = options_.network;
-  Duration delay = random_.draw_duration(faults.min_delay, faults.max_delay);
+  Duration delay = queue_delay + random_.draw_duration(faults.min_delay, faults.max_delay);
   if (is_late) delay += random_.draw_duration({}, faults.max_late_delay);
   if (free_packet_slots_.empty()) {
     free_packet_slots_.push_back(packets_.size());

@@ -106,6 +106,8 @@ class SimulatedShard {
   /// Both directions, to all other nodes.
   void block_node(std::size_t node_index, int change);
   void set_network_faults(const NetworkFaults& faults) { options_.network = faults; }
+  /// The link to the node then takes `byte_time` per byte. Each lane has a queue of its own.
+  void set_byte_time(std::size_t node_index, Duration byte_time) { links_[node_index] = {byte_time}; }
   /// Requests for which `filter` returns false are lost.
   void set_request_filter(std::function<bool(const Buffer&)> filter) { request_filter_ = std::move(filter); }
   /// As 'crpc shard replace'.
@@ -148,9 +150,15 @@ class SimulatedShard {
     Buffer message;
   };
 
+  struct Link {
+    Duration byte_time{};
+    /// By Lane.
+    std::array<Duration, 3> idle_times{};
+  };
+
   void print_line(const std::string& text) const;
   void send_packet(const Packet& packet, Lane lane);
-  void schedule_packet(const Packet& packet, bool is_late);
+  void schedule_packet(const Packet& packet, Duration queue_delay, bool is_late);
   void deliver_packet(const Packet& packet);
   LogPosition get_stored_position(const Member& member);
   void check_majority();
@@ -175,6 +183,7 @@ class SimulatedShard {
   bool checks_majority_ = true;
   std::vector<SimulatedDisk> disks_;
   std::array<std::array<std::array<int, 3>, kNodeCount>, kNodeCount> block_counts_{};
+  std::array<Link, kNodeCount> links_{};
   std::vector<Packet> packets_;
   std::vector<std::size_t> free_packet_slots_;
   std::function<void(ShardEvent, std::size_t)> observer_;
