@@ -1,18 +1,26 @@
-# Open: a second recovery executes calls that the first one rejected
+# A second recovery executed calls that the first one rejected
 
 **Found** by a model tester, with the script `second-recovery-executes-rejected-calls`.
 
-**How it shows.** Two machines fail, and the shard is recovered from a backup that lagged. Its new primary resolves the calls in flight as `not_executed`. Later that history is lost too, and the shard is recovered from the other backup's disk, which has returned.
-8 to 12 of those calls take effect.
+**How it showed.** Two machines failed, and the shard was recovered from a backup that lagged. Its new primary resolved the calls in flight as `not_executed`. Later that history was lost too, and the shard was recovered from the other backup's disk, which had returned.
+8 to 12 of those calls took effect.
 
-**Cause.** The returned copy knows its entries as committed, and they were. The first recovery discarded them, but only the log that is now lost says where it did so.
+**Cause.** The wrong step was the first answer. After a takeover, the absence of a completion record proves that a call never runs. After a recovery it does not: the call can be committed in a copy that was left out.
 
-**What was considered.** Nothing was built except a sentence in the tool's proposal.
+**Fix.** A resolution states the first recovery generation of which the primary has every committed entry. If the call's connection is older, the client reports `unknown` instead of `not_executed`. A recovery by the serving primary is a takeover, so
+that process keeps its earlier generation, and such calls are still repeated.
+
+**Wrong guesses.** At first only the second recovery was seen as the place for a fix, and the bug stayed open.
 
 | Option | Why not |
 |---|---|
 | Treat the entries as undecided | The discard value needs the first recovery's position. |
-| Store that position in the record | The record's format is fixed, and its commit position is overwritten every second. The copy's checkpoint can also lie beyond that position, and cannot be cut. |
+| Store that position in the record | The record's format is fixed, the store can be lost too, and a checkpoint beyond that position cannot be cut. |
 | Refuse a copy that precedes a recovery | It is the only data that is left. |
 
-**Test.** `KnownIssueOperatorRecoveryTest.SecondRecoveryKeepsNoEntryThatTheFirstHasDiscarded`.
+**Cost.** A resolution is 8 bytes longer. A call without a record that was in flight before a recovery ends as `outcome_unknown` and is not repeated, also if it is a query or the recovery had all three disks. So does one that is
+still unresolved when the primary of a lossless recovery is replaced.
+
+**Limit.** Clients and primaries of version 0.2.0 lack the field, so the tool still says when a copy precedes a recovery.
+
+**Tests.** `RecoveryResolutionTest` in `replica_test`. It replaces an expected failure which required that the second recovery drops those entries.

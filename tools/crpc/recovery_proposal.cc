@@ -93,8 +93,8 @@ void describe_possible_loss(const ShardReport& report, const crpc::replication::
   if (best_copy.last_index > 0 && crpc::replication::get_recovery_generation(best_copy.last_epoch) <
                                       crpc::replication::get_recovery_generation(report.get_epoch())) {
     text +=
-        " It precedes an earlier recovery. If that one has discarded some of its entries, calls that have "
-        "ended as not executed take effect now.";
+        " It precedes an earlier recovery, and may have updates which that one has discarded. A client or "
+        "replica of version 0.2.0 can have reported those as not executed.";
   }
   for (const ReplicaReport& replica : report.replicas) {
     if (!replica.status || replica.status->role == crpc::replication::ReplicaRole::kFailed ||

@@ -636,6 +636,7 @@ void CallQueue::answer_current_call(ServerCall& call) {
   const std::size_t max_bytes =
       std::min<std::size_t>(context_.max_message_bytes, queued_call.max_response_bytes);
   call.respond(build_resolve_response(input, current_result_.payload, context_.methods, max_bytes,
+                                      context_.serving.get_first_intact_generation(),
                                       context_.statistics.calls_resolved));
 }
 

@@ -63,6 +63,7 @@ bool CommandPipeline::begin_period() {
   appended_time_ = query_time_ = {};
   do_queries_read_time_ = false;
   serving_.set_history({consensus_.get_cluster_id(), epoch_});
+  serving_.set_first_intact_generation(consensus_.get_first_intact_generation());
   serving_.set_period(period_);
   serving_.wake_sockets();
   return true;

@@ -70,9 +70,10 @@ ByteBuffer encode_resolution_record(const ResolveRequest& request) {
 }
 
 Buffer build_resolve_response(ByteView body, ByteView findings, const MethodRegistry& methods,
-                              std::size_t max_message_bytes, Counter& resolved_count) {
+                              std::size_t max_message_bytes, std::uint64_t first_intact_generation,
+                              Counter& resolved_count) {
   FieldReader requests(body.subspan(sizeof(SecretDigest)));
-  ResolveResponse response;
+  ResolveResponse response{.first_intact_generation = first_intact_generation};
   std::vector<Buffer> payloads;
   std::size_t response_bytes = 0;
   for (FieldReader reader(findings); !reader.is_finished();) {

@@ -34,6 +34,9 @@ class ServingState {
     const std::scoped_lock lock(mutex_);
     history_ = history;
   }
+  /// Consensus::get_first_intact_generation of the latest period.
+  std::uint64_t get_first_intact_generation() const { return first_intact_generation_; }
+  void set_first_intact_generation(std::uint64_t generation) { first_intact_generation_ = generation; }
   /// That of the latest record that the replica has read. Its epoch is 0 before the first.
   ShardLocation get_location() const {
     const std::scoped_lock lock(mutex_);
@@ -151,6 +154,7 @@ class ServingState {
   FairQueueTotals queue_totals_;
   std::vector<std::shared_ptr<crpc::detail::AnswerSignal>> signals_;
   alignas(64) std::atomic<std::uint64_t> active_connection_count_{0};
+  std::atomic<std::uint64_t> first_intact_generation_{0};
   mutable std::mutex mutex_;
   History history_;
   ShardLocation location_;

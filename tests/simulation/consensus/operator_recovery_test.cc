@@ -655,6 +655,16 @@ TEST_F(OperatorRecoveryTest, CopiesOfOneDirectoryDecideNoEntry) {
   EXPECT_TRUE(crpc_tool::propose_recovery(tool->fetch_delayed_report()).undecided_entries);
 }
 
+TEST_F(OperatorRecoveryTest, ToolStatesThatTheBestCopyPrecedesARecovery) {
+  start_operated_shard();
+  const std::vector<DiskImage> images = save_all_disks();
+  restore_store(get_record());
+  recover_shard();
+  restart_from_copies(images);
+  run_for(seconds(2));
+  EXPECT_THAT(propose_recovery().description, HasSubstr("It precedes an earlier recovery"));
+}
+
 TEST_F(OperatorRecoveryTest, DirectoryRejectsAnotherShardCount) {
   start_operated_shard();
   cut_all_power();
