@@ -88,10 +88,75 @@ A saturated shard (`loss/replicated`, about 7M calls/s) kept 95 to 111%, and res
   with both PENDING and the outcome of a call repeated PENDING after that outcome (seed 953). Such batches now leave once.
 - **A tiny second datagram** that reveals the loss at once was not built. It is the ideal timer of the first table, and the overdue copy comes close to that without a datagram.
 
+## Copies of the end of a burst
+
+That version still missed the promise for 128 calls at 1 Gbit/s and 500 us (75%), and for 32 calls at 200 us with whole batches lost (76%). A wider grid, of 24 shapes by seven round trips, had 15 such cells, down to 60%.
+
+**The limit.** A request leaves at time t of a burst that takes S. An ideal timer repairs its loss t + R - S after the round would have ended. A copy cannot precede the first transmissions without delaying them,
+so if the last request is copied first, it is S - t late. The better of the two is the copy for the last R/2 of the burst, and no loss then costs over R/2. Parity cannot help, because each server gets one datagram.
+A Monte Carlo run of that schedule, with free copies and second losses, gives these limits:
+
+| Calls | S | R | Limit | Before | Now, worst of two seeds |
+|---|---|---|---|---|---|
+| 32, whole batches lost | 109 us | 200 us | 91% | 75% | 83% |
+| 128 at 1 Gbit/s | 620 us | 500 us | 88% | 76% | 82% |
+| 64, whole batches lost | 218 us | 200 us | 91% | 75% | **78%** |
+| 128, whole batches lost | 435 us | 500 us | 84% | 68% | **74%** |
+| The same | 435 us | 1 ms | 83% | 60% | **77%** |
+| 128 at 1 Gbit/s | 620 us | 1 ms | 81% | 77% | **78%** |
+| 256 at 1 Gbit/s | 1,240 us | 2 ms | **78%** | | |
+
+Copies are not free: the client reads their answers while it sends the next burst, which takes 1.9 us each.
+
+| Change | Shape | Before | After |
+|---|---|---|---|
+| Early copies for the last R/2 of a burst, instead of all or none | 128 at 1 Gbit/s, 500 us | 76 | 81 |
+| No joined copies for 512 bursts, once acks show that they are lost with their originals | whole batches lost, 300 us | 72 | 83 |
+| The same | 128, whole batches lost, 1 ms | 60 | 77 |
+| Joined copies on any long path, if the queue does not grow during the burst | 128 of 32 B, 2 ms | 82 | 91 |
+| That growth replaces the mean network lag, which included jitter | jitter of 50 us, 100 us | 80 | 94 |
+| No joined copies for 64 bursts after such growth | 1 Gbit/s, 200 us | 85 | 88 |
+| An early copy that is late waits until its request is overdue | 128, whole batches lost, 300 us | 83 | 87 |
+
+The last row compares a required gain of 0.25 round trips with 0.4. Over the grid, the mean rose from 89.1 to 90.5%, and 8 cells remain below 80%.
+
+**Cost.** One server at 1 Gbit/s and 50 us keeps 86% instead of 96%; the cause was not traced. Deferred calls at 1 Gbit/s and 100 us keep 85% instead of 87%. After a path stops dropping whole batches, up to 512 bursts use second batches.
+
+**Real sockets,** on the same machine. One process alternated between the rules and a loss-free phase every 60 to 200 ms, which removes the variation between processes. nftables dropped whole batches.
+Cells are the median (worst) of three runs. The new rule was a prototype, which also copied an early copy's request again when it was overdue.
+
+| Shape and added delay | Before | After |
+|---|---|---|
+| 32 servers, 200 us | 88 (84) | 88 (87) |
+| 500 us | 80 (80) | 89 (87) |
+| 1 ms | 72 (70) | 88 (84) |
+| 2 ms | 71 (63) | 84 (84) |
+| 200 us, 250 Mbit/s | 89 (82) | 92 (83) |
+| Deferred, 200 us | 91 (89) | 92 (91) |
+| Worker pools, 500 us | 82 (82) | 85 (83) |
+| 16 shards, 500 us | 81 (78) | 82 (81) |
+| 128 servers, 500 us, 1 Gbit/s | 89 (84) | 92 (86) |
+| 32 servers, 500 us, single datagrams lost | 93 (92) | 92 (91) |
+
+The slow link is a token bucket, which saves its idle time for the next burst. Every copy therefore takes time from a first transmission, which probably explains its earlier result.
+
+**What did not help,** in the hard cells:
+
+| Variant | Result |
+|---|---|
+| Copies in reverse order, as in the limit | The same within 3 points, but up to 9 points worse for deferred calls |
+| Copies for the last 0.35 or 0.7 round trips | 76% for 128 at 1 Gbit/s and 1 ms, against 77% |
+| Pacing the copies by the link's queue | At most 1 point |
+| A second copy when the first is overdue | None: the PTO follows soon |
+| No overdue copy for the start of a long burst | Up to 8 points worse |
+| No reads during a burst's first round trip, so that the answers to the previous copies wait for idle time | 3 to 5 points better with 32 calls, but at most 2 in the cells below 80%. It would also delay all other calls of the endpoint |
+| No joined copies at all | Simpler, but 83% instead of 94% for 32 calls at 200 us, and 72% instead of 91% for 128 at 500 us |
+| Later copies for deferred calls on a busy link | 1 point at 200 us, and 7 points worse at 2 ms |
+
 ## Still open
 
-- **A wide burst on a busy link** (`KnownIssue.WideFanOutLoopKeepsItsRateOnABusyLink`). 128 calls at 1 Gbit/s have S = 620 us and P = 0.92. The last of 2.6 losses is about 0.3 S from the end, so at R = 500 us an ideal timer
-  adds 0.92 x (500 - 190) = 290 us to 1,140: 80% at best, and 75% measured. Copies of all calls need more link time than is idle. Copies of only the last half would fit, and are untried.
-- **Lost GSO batches beside busy processors** (`KnownIssue.FanOutLoopKeepsItsRateWhenWholeBatchesAreLost`). A copy in the same batch is useless, and a second batch costs as much as it saves. That leaves the timer:
-  at R = 200 us and S = 120 us, an ideal one keeps 320 / (320 + 0.47 x 146) = 82%, and 76% is measured. On real sockets S is about 600 us, so this reaches up to a path of 2 ms.
-- Deferred handlers at 1 Gbit/s and 200 us are just under 80%, because both copies of a late answer leave together.
+- **A wide burst that fills its link for about half a round trip** (`KnownIssue.WideFanOutLoopKeepsItsRateIfItsBurstTakesHalfARoundTrip`). The limit is 81% for 128 calls, and falls toward 75% for more.
+  No schedule of copies and retransmissions can keep the promise for 256.
+- **The same with busy processors and lost GSO batches** (`KnownIssue.WideFanOutLoopKeepsItsRateWhenWholeBatchesAreLost`). Not built: the server answers twice at once, and does not answer a copy of an answered request.
+  That needs a flag on the wire, and would keep an estimated 79 to 84%.
+- Deferred handlers at 1 Gbit/s and 200 us keep 80%, with no margin, because both copies of a late answer leave together.

@@ -16,6 +16,7 @@ A prompt answer deletes the entry, so the fast path tests one empty map.
 - **One stall must not slow later recoveries.** An entry lives four times as long as the answers have been late. It counts as lasting only once a datagram that left after one late answer has drawn another.
 - **A WELCOME did not tell which HELLO it answers,** and after an outage its delay is the outage. It now echoes a timestamp. A delay stated by the server would miss a queue before its socket, as in a tunnel.
   The first HELLO has none, and keeps its size. An older server echoes nothing, so the client overestimates its delay until the first ack.
+- **A dead server sends no prompt answer,** so the wait [also ends](bugs/late-answers-delay-failover.md) once the delay cannot explain the silence.
 
 ## What each part gains
 

@@ -33,6 +33,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Clients that waited for a shard saturated its slow replicas](waiting-clients-saturate-slow-replicas.md)
 - [A transfer just after a change of the primary was refused](transfer-refused-after-a-takeover.md)
 - [After late answers, one lost datagram fails a call (partly open)](lost-request-after-late-answers.md)
+- [A server whose last answers were late is left late, and its return is missed](late-answers-delay-failover.md)
 - [`recover` discarded the only copy while it was loading](recover-discards-loading-replica.md)
 - [`recover` took a joiner for a member if it was the best copy](recover-takes-a-joiner-for-a-member.md)
 - [`recover` said that a shard needs no recovery just after the store was lost](recover-denies-a-lost-record.md)
@@ -154,7 +155,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [The responses of deferred large requests took every slot](deferred-responses-take-all-slots.md)
 - [After a spike of large responses, a retrying session failed every call](expired-pulls-go-first.md)
 - [Dozens of clients that overloaded a link with 4 MB responses lost goodput](overloaded-large-responses.md)
-- [Heavy loss collapses the goodput, and a session stays with a lossy server (half open)](heavy-loss.md)
+- [Heavy loss collapses the goodput, and a session stays with a lossy server](heavy-loss.md)
 - [Unrelated open calls disable the copies of a fan-out](fan-out-beside-pending-calls.md)
 - [Fast requests lifted the limit of large responses, and failed with them](fast-requests-disable-response-limit.md)
 - [The first wave of a feasible incast timed calls out](incast-first-wave.md)

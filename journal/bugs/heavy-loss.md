@@ -1,4 +1,4 @@
-# Heavy loss collapses the goodput, and a session stays with a lossy server (half open)
+# Heavy loss collapses the goodput, and a session stays with a lossy server
 
 **Found by** a model tester, on real processes.
 
@@ -20,6 +20,11 @@ ack gaps too. The guess that the probe backoff causes it was wrong.
 
 The fourth row would let a policer drop 45% for good, so it was not tested further. With more clients, a shallow queue overflows without showing a delay, so they still get gaps. The fix was not run on real processes.
 
-**Open.** A session changes its server only if that is silent, down or draining. No fix was tried.
+**Cause of staying.** A session avoided a server only if most calls failed, and returned after 16 successful trial calls. Under this loss, under half of the calls fail, and the few trial calls succeed by retransmission.
 
-**Tests.** `HeavyLossGoodput.DozensOfClientsKeepTheirGoodputIfAThirdIsLost`, and the expected failure `SessionLeavesAServerThatLosesHalfOfItsDatagrams`.
+**Fix.** While a server has recent failures, its connection reports the loss rate that the packet numbers show. Above 40% for both directions together, a further failure makes the server count as failing, and it does not
+recover until that rate has fallen. The trial calls keep measuring it.
+
+**Cost.** The rate is a mean over up to 2,048 packets, so after the loss has ended, the session returns only after up to about as many trial calls, or 10 s after the last failure. A server whose overflowing socket drops that much is avoided sooner too.
+
+**Tests.** `HeavyLossGoodput.DozensOfClientsKeepTheirGoodputIfAThirdIsLost` and `LossyServer.SessionLeavesItAndReturnsAfterTheLoss`.

@@ -23,7 +23,11 @@ With 300 ms and six seeds, nearly all calls fail for 4 to 5 s after a pause of 5
 
 **Cost.** If a server's queue exceeds half of the timeout, each call draws up to two probes until one expires.
 
-**What remains.** After an overload in which a client's calls expired, a lost datagram can still fail a call of that client, until its first prompt answer or for at most 10 s.
-The client cannot tell that the overload has ended without sending, and a collapse is worse than a slow recovery.
+**After an overload** in which a client's calls expired, a lost datagram could still fail a call of that client. A server that states fewer than 16 clients, which means at most eight active ones, now causes
+[no deferral](late-answers-delay-failover.md).
 
-**Tests.** `LateAnswerTest.*`, and `SlowServer.ThousandClientsWithAShortTimeoutConnectAndOutlastAPause` for the collapse. `KnownIssueLateAnswerTest.CallSurvivesALostRequestAfterAnOverload` shows what remains, with a call right after the last late answer. After an idle second, that call succeeds.
+**What remains.** With more clients, that lasts until the first prompt answer, or for at most 10 s. The client cannot tell that the overload has ended without sending,
+and a collapse is worse than a slow recovery. Not tried: a server that tells the clients that it answered late when its queue has gone.
+
+**Tests.** `LateAnswerTest.*`, `FewClientsLateAnswerTest.CallSurvivesALostRequestAfterAnOverload`, and `SlowServer.ThousandClientsWithAShortTimeoutConnectAndOutlastAPause` for the collapse.
+`KnownIssueLateAnswerTest.CallSurvivesALostRequestAfterAnOverloadByManyClients` shows what remains, with a call right after the last late answer.

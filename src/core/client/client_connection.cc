@@ -263,6 +263,8 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   if (!reply) return;
   if (peer_.health.is_down() && route_.is_current()) [[unlikely]]
     peer_.health.mark_up();
+  if (peer_.failures.has_failures() && route_.is_current()) [[unlikely]]
+    peer_.failures.record_loss_rate(link_->recovery.get_round_trip_loss_rate());
   if (reply->is_saturated) [[unlikely]]
     record_saturation(peer_, link_->thread_count, arrival_time);
   if (!peer_.parallel_connections.empty() && peer_.connection == this && reply->ack_delay)

@@ -8,7 +8,9 @@
 namespace crpc::detail {
 
 /// Detects a server that answers but fails most calls, and its recovery. It is *failing* from the end of a
-/// `period` in which most calls failed, until a run of trial calls has succeeded.
+/// `period` in which most calls failed, until a run of trial calls has succeeded. On a path with heavy loss,
+/// two failures suffice, and it lasts as long as that loss: the few trial calls would succeed by
+/// retransmission.
 class FailureDetector {
  public:
   /// True if another server of the same service might not have caused `status`.
@@ -24,6 +26,11 @@ class FailureDetector {
     return failure_time_ != TimePoint{} && now < failure_time_ + kMaxFailureAge;
   }
 
+  /// True from a failure until a run of successes. Only then is record_loss_rate needed.
+  bool has_failures() const { return failure_count_ > 0; }
+  /// `loss_rate` is the sum of both directions of the path to the server.
+  void record_loss_rate(double loss_rate) { has_heavy_loss_ = loss_rate > kHeavyLossRate; }
+
   /// Forgets the failures of the previous server, and ignores those of calls submitted before `now`.
   void change_server(TimePoint now) {
     *this = {};
@@ -36,7 +43,7 @@ class FailureDetector {
     ++success_count_;
     trial_time_ = {};
     skip_count_ = kCallsPerTrial;
-    if (++success_run_length_ < kRecoveryCallCount || now < failure_time_ + period) return;
+    if (++success_run_length_ < kRecoveryCallCount || now < failure_time_ + period || has_heavy_loss_) return;
     is_failing_ = false;
     failure_count_ = 0;
   }
@@ -46,7 +53,7 @@ class FailureDetector {
     if (submit_time < server_time_) return;
     const bool ends_period =
         now >= period_start_time_ + period && failure_count_ + success_count_ >= kMinCallsPerPeriod;
-    if (ends_period && failure_count_ > success_count_) is_failing_ = true;
+    if (has_heavy_loss_ || (ends_period && failure_count_ > success_count_)) is_failing_ = true;
     if (ends_period || failure_count_ == 0) {
       period_start_time_ = now;
       failure_count_ = success_count_ = 0;
@@ -67,6 +74,8 @@ class FailureDetector {
   }
 
  private:
+  /// From about 20% each way, the congestion window stays at its minimum.
+  static constexpr double kHeavyLossRate = 0.4;
   static constexpr std::uint64_t kMinCallsPerPeriod = 8;
   /// A server that fails half of its calls passes this once in 65,536 attempts.
   static constexpr std::uint64_t kRecoveryCallCount = 16;
@@ -78,6 +87,7 @@ class FailureDetector {
   /// These two count from `period_start_time_`. Successes are not counted while there is no failure.
   std::uint64_t failure_count_ = 0;
   bool is_failing_ = false;
+  bool has_heavy_loss_ = false;
   std::uint64_t success_count_ = 0;
   std::uint64_t success_run_length_ = 0;
   std::uint64_t skip_count_ = 0;

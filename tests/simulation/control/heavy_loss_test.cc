@@ -46,5 +46,46 @@ TEST(HeavyLossGoodput, DozensOfClientsKeepTheirGoodputIfAThirdIsLost) {
   EXPECT_GT(measure_goodput(50'000), 11'000);
 }
 
+/// A session to two servers. The parameter is the loss rate of the path to the one that it has been using.
+class LossyServer : public ::testing::TestWithParam<double> {
+ protected:
+  static constexpr double kCallsPerSecond = 20'000;
+
+  void SetUp() override {
+    star.start_server({.latency = 50us}, kKernelCosts);
+    Node& other_server = star.simulation.add_server(register_sized_method, {.hardware = kKernelCosts});
+    client = &star.simulation.add_client();
+    const ServerName name(std::vector{star.server->get_address(), other_server.get_address()});
+    const Session session =
+        client->get_endpoint().open_session(name, {.service_name = other_server.get_service_name()});
+    star.workload.add_stream(session, {272, 272, {.timeout = 100ms}})
+        .start_open_loop(*client, kCallsPerSecond, star.workload.random);
+    star.simulation.run_for(200ms);
+    ASSERT_GT(star.get_server_statistics().handlers_run, 0.1 * kCallsPerSecond);
+    set_loss(GetParam());
+  }
+
+  void set_loss(double loss) {
+    const LinkOptions link{.latency = 50us, .faults = {.loss = loss}};
+    star.simulation.set_link(*client, *star.server, link);
+    star.simulation.set_link(*star.server, *client, link);
+  }
+
+  Star star;
+  Node* client = nullptr;
+};
+
+TEST_P(LossyServer, SessionLeavesItAndReturnsAfterTheLoss) {
+  star.workload.measure_interval(1s, 2s);
+  EXPECT_LT(star.count_failures() / (2 * kCallsPerSecond), 0.01);
+  set_loss(0);
+  star.simulation.run_for(3s);
+  const std::uint64_t previous_count = star.get_server_statistics().handlers_run;
+  star.simulation.run_for(100ms);
+  EXPECT_GT(star.get_server_statistics().handlers_run - previous_count, 0.09 * kCallsPerSecond);
+}
+
+INSTANTIATE_TEST_SUITE_P(LossRates, LossyServer, ::testing::Values(0.35, 0.5, 0.7, 1.0));
+
 }  // namespace
 }  // namespace crpc::testing
