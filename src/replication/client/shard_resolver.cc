@@ -20,7 +20,7 @@ constexpr Duration kAnsweredStallAge = std::chrono::seconds(1);
 constexpr Duration kUnansweredStallAge = std::chrono::milliseconds(30);
 /// As kAnsweredStallAge, for an opening or a resolution.
 constexpr Duration kAnsweredWaitAge = std::chrono::milliseconds(500);
-/// An unanswered handshake counts as a wait for this long after a call, which may expire before any watch.
+/// An unanswered connection counts as a wait for this long after a call, which may expire before any watch.
 constexpr Duration kMinWaitDuration = std::chrono::milliseconds(100);
 /// A primary whose answer was late may be silent for twice that delay, up to this limit. One that has
 /// postponed a HELLO gets the whole limit.
@@ -474,6 +474,9 @@ bool ShardResolver::detect_stall(TimePoint now) {
   const TimePoint horizon = loop_.get_receive_horizon();
   bool has_open_connection = false;
   bool has_stalled_call = false;
+  bool has_waiting_call =
+      peer_.queued_count > 0 || (now < queue_change_time_ + kMinWaitDuration && peer_.connection != nullptr &&
+                                 !peer_.connection->is_server_answering());
   for (auto& [id, connection] : connections_) {
     if (connection.core == nullptr) continue;
     const TimePoint submit_time = connection.core->find_exchange()->get_oldest_submit_time();
@@ -483,11 +486,14 @@ bool ShardResolver::detect_stall(TimePoint now) {
         horizon < overdue_time_ ? kAnsweredStallAge : get_min_stall_age(*connection.core, horizon);
     has_stalled_call |= submit_time <= horizon - min_age &&
                         (submit_time == previous_time || previous_time == TimePoint::max());
-    has_open_connection |= connection.state == ConnectionState::kOpen && connection.core->takes_new_calls();
+    // A silent connection transmits no further call, so without an earlier one it would never count as
+    // stalled.
+    const bool is_blocked = submit_time == TimePoint::max() && !connection.core->is_server_answering();
+    has_waiting_call |= is_blocked && connection.core->get_call_count() > 0;
+    has_open_connection |=
+        connection.state == ConnectionState::kOpen && connection.core->takes_new_calls() && !is_blocked;
   }
-  const bool has_recent_handshake = peer_.connection != nullptr && peer_.connection->is_awaiting_answer() &&
-                                    now < queue_change_time_ + kMinWaitDuration;
-  const bool awaits_connection = (peer_.queued_count > 0 || has_recent_handshake) && !has_open_connection;
+  const bool awaits_connection = has_waiting_call && !has_open_connection;
   const bool is_waiting = awaits_connection || retained_calls_.has_unresolved_calls();
   wait_time_ = is_waiting ? std::min(wait_time_, now - kTickInterval) : TimePoint::max();
   return has_stalled_call || (is_waiting && is_wait_overdue(awaits_connection, horizon));

@@ -283,6 +283,25 @@ TEST_F(LongWatchTest, OnlyALastingLossOfThePrimaryAloneCausesAHandover) {
   EXPECT_TRUE(causes_handover({&get_primary()}, 1200ms));
 }
 
+// The watermark after the last call finds the primary dead, so the connection transmits no later call.
+// See journal/bugs/silent-connection-hides-takeover.md.
+TEST_F(ShardedTest, CallsThatASilentConnectionDoesNotTransmitCauseAWatch) {
+  start_cluster();
+  const Session session = connect_shard();
+  for (const Duration idle_duration : {0ms, 3ms, 10ms, 30ms, 100ms, 1100ms}) {
+    for (const std::size_t request_bytes : {0, 50'000, 500'000}) {
+      expect_success(submit_command(session, {}, request_bytes, request_bytes));
+      Node& primary = get_primary();
+      primary.crash();
+      simulation_.run_for(idle_duration);
+      SCOPED_TRACE(std::to_string(idle_duration / 1ms) + " ms, " + std::to_string(request_bytes));
+      expect_success(submit_command(session, {.timeout = 700ms}, request_bytes));
+      primary.start();
+      wait_until_healthy();
+    }
+  }
+}
+
 class UnconnectedClientTest : public ShardedTest {
  protected:
   /// Returns the sessions of a client that knows the former primaries, which have stopped, and no connection.
