@@ -10,6 +10,8 @@ Each was written down before its cluster started.
 2. On those 99 machines, what does each group of changes to control gain, in alternating runs against f9c9dc78?
 3. Does the result hold on 500 machines? A client there has two endpoints with 201 shards each, where those of the 99 have ten with 39, so its budget for watches and its standby connections are five times as stretched. The slowest of 201 hosts is slower than that of 39,
    and a new service's wait for all of its shards has never run on one etcd with 603 replicas.
+4. On 500 machines, how many failed calls does [the backoff of waiting clients](bugs/waiting-clients-saturate-slow-replicas.md) save against 9e982c43, under the fixed load and when a zone fails? Do handovers from slow hosts gain or lose there?
+   Does the throttle for lagging backups cost throughput on slow hosts? 99 machines showed none of these failures.
 
 ## Method
 
