@@ -6,6 +6,8 @@
 
 **Fix.** A process also remembers its own last handover for slowness, and makes no second one for 1,200 election timeouts.
 
-**What remains.** While both faults last, the primary leaves and returns once per minute. The rule for slow commits in `Departures` still knows only the predecessor.
+**What remains.** While both faults last, the primary leaves and returns once per minute.
 
-**Test.** `PrimaryChoiceTest.LossyPrimaryThatAloneIsReachableHandsOverOnlyOnce`: 2 changes of the primary in 20 s, against 7.
+**The same with slow commits.** That rule of `Departures` still knew only the predecessor, as a model tester saw by reading. Both rules now share one memory, in `ProcessState`.
+
+**Test.** `PrimaryChoiceTest.LossyPrimaryThatAloneIsReachableHandsOverOnlyOnce`: 2 changes of the primary in 20 s, against 7. `SlowCommitTest.SlowPrimaryThatGetsItsRoleBackKeepsIt` has the slow commits.

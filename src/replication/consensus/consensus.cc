@@ -625,6 +625,10 @@ std::string Consensus::request_handover(const std::optional<Address>& target, bo
   return implementation_->primary_->get_departures().request_handover(target, is_slow);
 }
 
+bool Consensus::can_take_over(const Address& address) const {
+  return implementation_->primary_ && implementation_->primary_->get_departures().can_take_over(address);
+}
+
 bool Consensus::has_slow_predecessor() const {
   return implementation_->primary_ && implementation_->primary_->get_departures().has_slow_predecessor();
 }

@@ -127,8 +127,10 @@ class Consensus {
   /// Returns why that is impossible, or an empty string. It has happened when get_epoch() changes. The
   /// request expires after ten election timeouts. `is_slow`: the reason is this process's slowness.
   std::string request_handover(const std::optional<Address>& target, bool is_slow = false);
-  /// True on a primary whose predecessor was recently replaced for its slowness. If this one is slow too, the
-  /// cause is probably the load, and a further handover would only add a gap.
+  /// Whether this process is the primary, and the member at `address` is fit for request_handover.
+  bool can_take_over(const Address& address) const;
+  /// True on a primary if its predecessor, or itself in an earlier epoch, was recently replaced for slowness.
+  /// If this one is slow too, the cause is probably the load, and a further handover would only add a gap.
   bool has_slow_predecessor() const;
   /// Starts a graceful stop: a primary hands over, and a member asks the primary whether the other two are
   /// current. Only one member at a time gets that permission, so can_leave may never become true.

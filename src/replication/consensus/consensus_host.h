@@ -84,6 +84,9 @@ class ConsensusHost {
 
   /// True if `peer` is known to run the code of this process, which can therefore read its snapshots.
   virtual bool has_own_release(const Member& /*peer*/) { return true; }
+  /// Whether the port at which clients call a member has answered nothing for a second, although the member
+  /// replicates.
+  virtual bool has_silent_main_port(MemberId /*id*/) { return false; }
   /// At most one source or sink exists at a time. A source's snapshot includes exactly the entries that
   /// take_committed_entry has returned, so those must be applied before each call of Consensus::poll.
   virtual std::unique_ptr<SnapshotSource> create_snapshot_source() = 0;

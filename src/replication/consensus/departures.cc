@@ -19,8 +19,16 @@ bool Departures::is_slow() const {
 }
 
 bool Departures::has_slow_predecessor() const {
-  return process_.slow_epoch == process_.get_epoch() - 1 &&
-         process_.now - start_time_ < kSlowHandoverTimeouts * process_.options.election_timeout;
+  const Duration interval = kSlowHandoverTimeouts * process_.options.election_timeout;
+  const bool has_returned = process_.own_slow_epoch && *process_.own_slow_epoch < process_.get_epoch() &&
+                            process_.now - process_.own_slow_time < interval;
+  return has_returned ||
+         (process_.slow_epoch == process_.get_epoch() - 1 && process_.now - start_time_ < interval);
+}
+
+bool Departures::can_take_over(const Address& address) const {
+  const PeerReplicator* peer = peers_.find_by_address(address);
+  return peer != nullptr && find_handover_obstacle(*peer) == nullptr;
 }
 
 bool Departures::may_leave(const PeerReplicator& peer) const {
@@ -38,26 +46,35 @@ std::string Departures::request_handover(const std::optional<Address>& target, b
         successor != nullptr ? find_handover_obstacle(*successor) : "is no replica of this shard";
     if (obstacle != nullptr) return fmt::format("{} {}", target->to_string(), obstacle);
   } else {
+    const auto get_rank = [this](const PeerReplicator& peer) {
+      return std::pair(peer.get_process().id != expired_successor_id_, peer.get_report().applied_index);
+    };
     for (const PeerReplicator& peer : peers_) {
       if (find_handover_obstacle(peer) != nullptr) continue;
-      if (successor == nullptr || peer.get_report().applied_index > successor->get_report().applied_index)
-        successor = &peer;
+      if (successor == nullptr || get_rank(peer) > get_rank(*successor)) successor = &peer;
     }
     if (successor == nullptr) return "no other member is current and staying";
   }
   successor_id_ = successor->get_process().id;
   is_handover_for_slowness_ = is_slow;
   handover_deadline_ = process_.now + 10 * process_.get_election_timeout();
+  if (this->is_slow()) {
+    process_.own_slow_epoch = process_.get_epoch();
+    process_.own_slow_time = process_.now;
+  }
   return {};
 }
 
 void Departures::handle_tick() {
   const PeerReplicator* successor = peers_.find_by_id(successor_id_);
-  if (successor == nullptr || !successor->is_responding() || process_.now >= handover_deadline_)
+  if (successor == nullptr || !successor->is_responding()) {
     successor_id_ = 0;
+  } else if (process_.now >= handover_deadline_) {
+    expired_successor_id_ = std::exchange(successor_id_, 0);
+  }
   const bool is_removed = !membership_.is_member(process_.self.id) &&
                           std::ranges::count(membership_.get_record().addresses, process_.self.address) == 0;
-  // This process serves until its successor's swap lands, so an outage of the whole store costs nothing.
+  // A successor sends no swap while it lacks the store too, so an outage of the whole store costs nothing.
   const bool lacks_store =
       membership_.get_store_wait_time() > kMaxSlowTimeouts * process_.options.election_timeout;
   const bool should_hand_over =
@@ -78,6 +95,8 @@ const char* Departures::find_handover_obstacle(const PeerReplicator& peer) const
     return "is being replaced";
   if (!peer.is_current() || peer.get_lag().is_storage_lagging() || !peer.get_lag().has_applied_backlog())
     return "has not caught up";
+  if (process_.host.has_silent_main_port(peer.get_process().id))
+    return "does not answer on the port of its clients";
   return nullptr;
 }
 

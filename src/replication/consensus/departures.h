@@ -23,6 +23,7 @@ class Departures {
   bool is_slow() const;
   bool has_slow_predecessor() const;
   bool may_leave(const PeerReplicator& peer) const;
+  bool can_take_over(const Address& address) const;
 
   /// See Consensus::request_handover.
   std::string request_handover(const std::optional<Address>& target, bool is_slow = false);
@@ -40,6 +41,8 @@ class Departures {
   const Membership& membership_;
   MemberId successor_id_ = 0;
   RunTime handover_deadline_{};
+  /// The last successor that has not taken over by the deadline. It may be the only one without the store.
+  MemberId expired_successor_id_ = 0;
   bool is_handover_for_slowness_ = false;
   /// The one member that may stop. It counts as gone until it is replaced.
   MemberId leaver_id_ = 0;

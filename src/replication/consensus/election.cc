@@ -12,6 +12,10 @@ namespace {
 constexpr LogIndex kMaxPreferredFetchCount = 64;
 /// A process that is stopping gives a creation this many election timeouts to land.
 constexpr int kCreationTimeouts = 4;
+/// A successor needs a reply of the store within this many election timeouts, which is the interval of its
+/// reads in a small service. A primary that lacks the store asks only after twice as many.
+constexpr int kMaxStoreSilenceTimeouts = 20;
+constexpr int kStoreReadTimeouts = 5;
 
 }  // namespace
 
@@ -91,8 +95,17 @@ void Election::handle_vote(const MessageHeader& header, VoteResponse response, b
   }
 }
 
+// A swap that waits in a hung store may land after this process has died, and would then depose the primary.
 void Election::handle_handover() {
-  if (const ShardRecord* record = find_eligible_record()) claim_next_epoch(*record, record->members);
+  const ShardRecord* record = find_eligible_record();
+  if (record == nullptr) return;
+  const Duration timeout = process_.options.election_timeout;
+  if (records_.has_answered_within(kMaxStoreSilenceTimeouts * timeout)) {
+    claim_next_epoch(*record, record->members);
+  } else if (process_.now >= next_read_time_) {
+    next_read_time_ = process_.now + kStoreReadTimeouts * timeout;
+    records_.request_read();
+  }
 }
 
 bool Election::is_standby(bool is_applying) const {

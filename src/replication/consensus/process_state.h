@@ -92,6 +92,9 @@ struct ProcessState {
   RunTime primary_heard_time{};
   /// The last epoch whose primary has reported HeartbeatRequest::is_slow.
   std::optional<Epoch> slow_epoch;
+  /// The last epoch in which this process has requested a handover for its own slowness, and when.
+  std::optional<Epoch> own_slow_epoch;
+  RunTime own_slow_time{};
   /// The last epoch whose takeover this process has abandoned, because it could not fetch the best log.
   std::optional<Epoch> failed_fetch_epoch;
   /// See Consensus::set_awaited_shards.

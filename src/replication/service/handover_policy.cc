@@ -7,6 +7,12 @@ namespace {
 
 constexpr Duration kPolicyInterval = std::chrono::milliseconds(20);
 constexpr Duration kObservationLifetime = std::chrono::milliseconds(200);
+/// PeerMonitor fetches one per second.
+constexpr Duration kReportLifetime = std::chrono::milliseconds(1400);
+/// It spans two reports.
+constexpr Duration kMaxSilence = std::chrono::milliseconds(1500);
+/// After a handover for silence or slowness. A long handler follows the primary, so a shorter one stays.
+constexpr Duration kMaxRepeatedSilence = std::chrono::seconds(10);
 /// Longer than the watch of a client that has just reached the primary again.
 constexpr Duration kMinCutOffInterval = std::chrono::milliseconds(250);
 /// A client that has calls sends one within this time.
@@ -29,34 +35,80 @@ void HandoverPolicy::record_observation(const PrimaryObservation& observation, T
     observations_[observation.observer] = {observation, now};
 }
 
+void HandoverPolicy::record_report(const Address& backup, Epoch epoch, std::uint64_t cut_off_count,
+                                   TimePoint now) {
+  if (consensus_.is_serving() && epoch == consensus_.get_epoch())
+    reports_[backup] = {{.epoch = epoch, .observer = backup, .cut_off_count = cut_off_count}, now};
+}
+
 void HandoverPolicy::poll(TimePoint now, std::uint64_t open_count) {
   if (now < next_step_time_) return;
   next_step_time_ = now + kPolicyInterval;
   if (std::exchange(epoch_, consensus_.get_epoch()) != consensus_.get_epoch()) {
     epoch_start_time_ = now;
     interval_.reset();
+    silence_.reset();
   }
-  std::erase_if(observations_, [&](const auto& entry) {
-    return entry.second.observation.epoch != epoch_ || now - entry.second.time > kObservationLifetime;
-  });
+  const auto erase_outdated = [&](Observations& observations, Duration lifetime) {
+    std::erase_if(observations, [&](const auto& entry) {
+      return entry.second.observation.epoch != epoch_ || now - entry.second.time > lifetime;
+    });
+  };
+  erase_outdated(observations_, kObservationLifetime);
+  erase_outdated(reports_, kReportLifetime);
   work_samples_.push_back({now, serving_.get_total_work_time()});
   // A long operation leaves no sample, so the last one before the window stays.
   while (work_samples_.size() > 1 && now - work_samples_[1].time > kWorkWindow) work_samples_.pop_front();
+  if (observations_.empty()) {
+    interval_.reset();
+    return check_main_port(now, open_count);
+  }
+  // Observations arrive on the main port, however late.
+  silence_.reset();
+  reports_.clear();
   check_cut_off_clients(now, open_count);
   check_slowness(now);
 }
 
+const HandoverPolicy::ReceivedObservation* HandoverPolicy::select_successor(
+    const Observations& observations) const {
+  const auto best = std::ranges::max_element(observations, {}, [this](const auto& entry) {
+    const std::uint64_t count = entry.second.observation.cut_off_count;
+    return std::pair(count > 0 && consensus_.can_take_over(entry.first), count);
+  });
+  return best != observations.end() && best->second.observation.cut_off_count > 0 ? &best->second : nullptr;
+}
+
+// A saturated primary still receives calls, openings or observations.
+void HandoverPolicy::check_main_port(TimePoint now, std::uint64_t open_count) {
+  const ReceivedObservation* const best = select_successor(reports_);
+  if (best == nullptr) return silence_.reset();
+  if (!silence_ || silence_->start_open_count != open_count || serving_.get_active_connection_count() > 0) {
+    silence_ = {now, open_count};
+    return serving_.restart_active_connection_count();
+  }
+  const Duration duration = now - silence_->start_time;
+  if (duration < (consensus_.has_slow_predecessor() ? kMaxRepeatedSilence : kMaxSilence)) return;
+  const Address successor = best->observation.observer;
+  hand_over(
+      successor, true,
+      fmt::format(
+          "the main port of this primary has received nothing for {} ms, because it is blocked or its "
+          "server threads are, and {} clients reach only {}",
+          duration / std::chrono::milliseconds(1), best->observation.cut_off_count, successor.to_string()),
+      now);
+}
+
 void HandoverPolicy::check_cut_off_clients(TimePoint now, std::uint64_t open_count) {
-  const auto best = std::ranges::max_element(
-      observations_, {}, [](const auto& entry) { return entry.second.observation.cut_off_count; });
-  if (best == observations_.end() || best->second.observation.cut_off_count == 0) return interval_.reset();
+  const ReceivedObservation* const best = select_successor(observations_);
+  if (best == nullptr) return interval_.reset();
   if (!interval_) {
     interval_ = {now, open_count};
     return serving_.restart_active_connection_count();
   }
-  const Duration duration = std::min(best->second.time - interval_->start_time, kMaxCutOffInterval);
+  const Duration duration = std::min(best->time - interval_->start_time, kMaxCutOffInterval);
   if (duration < kMinCutOffInterval) return;
-  const std::uint64_t cut_off_count = best->second.observation.cut_off_count;
+  const std::uint64_t cut_off_count = best->observation.cut_off_count;
   const std::uint64_t active_count = serving_.get_active_connection_count();
   const auto get_rate = [&](std::uint64_t count) {
     return static_cast<double>(count) * (1.0 * kMaxCutOffInterval / duration);
@@ -71,9 +123,10 @@ void HandoverPolicy::check_cut_off_clients(TimePoint now, std::uint64_t open_cou
     serving_.restart_active_connection_count();
   }
   if (are_clients_reconnecting || !is_majority) return;
-  hand_over(best->first, false,
+  const Address successor = best->observation.observer;
+  hand_over(successor, false,
             fmt::format("{} clients reach this primary, but {} others reach only {}", active_count,
-                        cut_off_count, best->first.to_string()),
+                        cut_off_count, successor.to_string()),
             now);
 }
 
@@ -90,9 +143,7 @@ void HandoverPolicy::check_slowness(TimePoint now) {
   if (work_samples_.back().total_work_time - work_samples_.front().total_work_time > kWorkWindow / 5) {
     obstacle = "its operations cause that, and would follow it";
   } else if (consensus_.has_slow_predecessor()) {
-    obstacle = "its predecessor was slow too";
-  } else if (epoch_ != slow_epoch_ && now < next_slow_handover_time_) {
-    obstacle = "it has become the primary again after its last handover";
+    obstacle = "a recent handover for slowness has not helped";
   } else if (!first.prefers_other_backup && !second.prefers_other_backup) {
     obstacle = "no backup is much faster";
   } else if (!is_first_better && !is_second_better) {
@@ -104,7 +155,9 @@ void HandoverPolicy::check_slowness(TimePoint now) {
     return log_warning_(
         fmt::format("both backups find this primary slow, but it stays, because {}", obstacle));
   }
-  const Address successor = is_first_better ? first.observer : second.observer;
+  const bool prefers_first =
+      is_first_better && (!is_second_better || consensus_.can_take_over(first.observer));
+  const Address successor = prefers_first ? first.observer : second.observer;
   hand_over(successor, true,
             fmt::format("the host or the link of this primary is much slower than that of {}",
                         successor.to_string()),
@@ -114,10 +167,6 @@ void HandoverPolicy::check_slowness(TimePoint now) {
 void HandoverPolicy::hand_over(const Address& successor, bool is_slow, const std::string& reason,
                                TimePoint now) {
   const std::string obstacle = consensus_.request_handover(successor, is_slow);
-  if (is_slow && obstacle.empty()) {
-    slow_epoch_ = epoch_;
-    next_slow_handover_time_ = now + kSlowHandoverTimeouts * election_timeout_;
-  }
   log_warning_(fmt::format("{}: {}", reason, obstacle.empty() ? "handing over" : obstacle));
   next_step_time_ = now + kHandoverRetryInterval;
   interval_.reset();

@@ -10,19 +10,18 @@
 namespace crpc::replication::detail {
 
 /// Makes a primary hand over to a backup that would serve the clients much better, as the backups observe it:
-/// most clients reach only that one, or this primary's host or link is slow and that one's is not. See
-/// journal/choosing-the-primary.md.
+/// most clients reach only that one, nothing reaches this primary's main port, or this primary's host or link
+/// is slow and that one's is not. See journal/choosing-the-primary.md.
 class HandoverPolicy {
  public:
   /// The references outlive this object.
-  HandoverPolicy(Consensus& consensus, ServingState& serving, Duration election_timeout,
+  HandoverPolicy(Consensus& consensus, ServingState& serving,
                  std::function<void(const std::string&)> log_warning)
-      : consensus_(consensus),
-        serving_(serving),
-        election_timeout_(election_timeout),
-        log_warning_(std::move(log_warning)) {}
+      : consensus_(consensus), serving_(serving), log_warning_(std::move(log_warning)) {}
 
   void record_observation(const PrimaryObservation& observation, TimePoint now);
+  /// For the PeerReport of `backup`, which does not pass this replica's main port.
+  void record_report(const Address& backup, Epoch epoch, std::uint64_t cut_off_count, TimePoint now);
   /// Call it on each turn in which the replica serves. `open_count` counts the connections that the log has
   /// ever opened.
   void poll(TimePoint now, std::uint64_t open_count);
@@ -39,30 +38,39 @@ class HandoverPolicy {
     /// Of the interval that it continues.
     std::uint64_t previous_active_count = 0;
   };
+  /// An interval in which a backup had cut-off clients, and nothing has arrived on the main port.
+  struct SilentInterval {
+    TimePoint start_time;
+    std::uint64_t start_open_count = 0;
+  };
   struct WorkSample {
     TimePoint time;
     Duration total_work_time;
   };
 
+  using Observations = std::map<Address, ReceivedObservation>;
+
+  /// Returns the backup with the most cut-off clients, and prefers one that can take over. Returns null if no
+  /// backup has any.
+  const ReceivedObservation* select_successor(const Observations& observations) const;
+  void check_main_port(TimePoint now, std::uint64_t open_count);
   void check_cut_off_clients(TimePoint now, std::uint64_t open_count);
   void check_slowness(TimePoint now);
   void hand_over(const Address& successor, bool is_slow, const std::string& reason, TimePoint now);
 
   Consensus& consensus_;
   ServingState& serving_;
-  const Duration election_timeout_;
   const std::function<void(const std::string&)> log_warning_;
   Epoch epoch_ = 0;
   TimePoint epoch_start_time_;
   TimePoint next_step_time_;
   TimePoint next_warning_time_;
-  /// The epoch in which this process last requested a handover for slowness, and when it may do so in
-  /// another.
-  Epoch slow_epoch_ = 0;
-  TimePoint next_slow_handover_time_;
   /// The recent one of each backup.
-  std::map<Address, ReceivedObservation> observations_;
+  Observations observations_;
+  /// The same for record_report, with only the cut-off clients.
+  Observations reports_;
   std::optional<CutOffInterval> interval_;
+  std::optional<SilentInterval> silence_;
   std::deque<WorkSample> work_samples_;
 };
 

@@ -79,9 +79,11 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
       releases_(consensus_->get_status().self.id, methods, compute_release_id(state_machine)),
       observer_(assignment.address, *consensus_, peers_, options.election_timeout, endpoint_,
                 [this] { return shard_map_.count_cut_off_clients(); }),
-      handover_policy_(*consensus_, serving_, options.election_timeout, make_warning_callback()),
-      monitor_(assignment.address, *consensus_, checksums_, expiry_, observer_, peers_, releases_, log_port_,
-               options.election_timeout, make_warning_callback()),
+      handover_policy_(*consensus_, serving_, make_warning_callback()),
+      monitor_(
+          assignment.address, *consensus_, checksums_, expiry_,
+          [this](const Address& peer, const PeerReport& report) { handle_peer_report(peer, report); }, peers_,
+          releases_, log_port_, options.election_timeout, make_warning_callback()),
       shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,
                  endpoint_, mailbox_),
       witness_({service_, *options.store,
@@ -367,6 +369,15 @@ void LogThread::handle_report_request(ServerCall call) {
     request_turn();
   }
   monitor_.answer_request(call, shard_map_.count_cut_off_clients());
+}
+
+void LogThread::handle_peer_report(const Address& peer, const PeerReport& report) {
+  if (has_failed()) return;
+  handover_policy_.record_report(peer, report.epoch, report.cut_off_client_count, endpoint_.get_time());
+  if (!report.log_port) return;
+  observer_.set_log_port(peer, *report.log_port);
+  // A takeover needs this peer's seal, which its main port may no longer deliver by then.
+  routes_.try_emplace(peer, options_.election_timeout).first->second.set_log_port(*report.log_port);
 }
 
 void LogThread::handle_shard_map_request(ServerCall call) {

@@ -86,6 +86,7 @@ class LogThread final : private ConsensusHost {
   void read_record(StoreRequestId id) override;
   void swap_record(StoreRequestId id, const ShardRecord& expected, const ShardRecord& replacement) override;
   bool has_own_release(const Member& peer) override { return releases_.has_own_release(peer); }
+  bool has_silent_main_port(MemberId id) override { return monitor_.has_silent_main_port(id); }
   std::unique_ptr<SnapshotSource> create_snapshot_source() override;
   std::unique_ptr<SnapshotSink> create_snapshot_sink() override;
   bool is_snapshot_ending() override { return snapshots_.ending_job != nullptr; }
@@ -102,6 +103,7 @@ class LogThread final : private ConsensusHost {
   /// The entries of a deposed primary would delay its successor's on a slow path.
   void cancel_delayed_entries();
   void update_serving_period();
+  void handle_peer_report(const Address& peer, const PeerReport& report);
   void run_work(const std::function<void()>& work);
   void publish_status(TimePoint now);
   void fail_replica(const std::string& reason);

@@ -53,6 +53,7 @@ void PeerMonitor::poll(TimePoint now) {
     next_round_time_ = now + std::chrono::seconds(1);
     compare_with_primary();
     check_backup_link();
+    check_main_ports();
     reports_.clear();
     releases_.start_round();
   }
@@ -106,7 +107,7 @@ void PeerMonitor::request_reports() {
                             link->second = {
                                 0, report.silent_member_ids.value_or(std::vector<MemberId>()),
                                 std::chrono::microseconds(report.election_timeout_us.value_or(0))};
-                          if (report.log_port) observer_.set_log_port(address, *report.log_port);
+                          on_report_(address, report);
                           releases_.record_profile(address, std::exchange(report.profile, std::nullopt));
                           if (report.epoch == 0) return;
                           reports_[address] = std::move(report);
@@ -164,6 +165,22 @@ void PeerMonitor::compare_with_primary() {
       "the state",
       differing_mark->index, differing_mark->checksum,
       find_checksum(primary->second.marks, differing_mark->index).value_or(0), primary->first.to_string()));
+}
+
+// A request for a report takes the way of a client's. A member that was down may answer the first one late.
+void PeerMonitor::check_main_ports() {
+  for (auto& [id, link] : links_) {
+    if (link.unanswered_count == 0) continue;
+    const bool is_down = std::ranges::any_of(
+        consensus_.get_status().peers,
+        [id = id](const PeerStatus& peer) { return peer.process.id == id && !peer.is_responding; });
+    link.is_main_port_silent = !std::exchange(link.was_down, is_down) && !is_down;
+  }
+}
+
+bool PeerMonitor::has_silent_main_port(MemberId id) const {
+  const auto link = links_.find(id);
+  return link != links_.end() && link->second.is_main_port_silent;
 }
 
 void PeerMonitor::check_backup_link() {

@@ -8,14 +8,13 @@
 #include "replication/service/connection_expiry.h"
 #include "replication/service/peer_releases.h"
 #include "replication/service/peer_sessions.h"
-#include "replication/service/primary_observer.h"
 
 namespace crpc::replication::detail {
 
 struct PeerReport {
   /// Zero if the replica is no current member. Only `profile` is valid then.
   Epoch epoch = 0;
-  /// As PrimaryObservation::cut_off_count, for a primary of an earlier release.
+  /// As PrimaryObservation::cut_off_count, whether or not the primary answers the replica.
   std::uint64_t cut_off_client_count = 0;
   std::vector<ChecksumMark> marks;
   TailField<ReleaseProfile> profile{};
@@ -35,16 +34,18 @@ struct PeerReport {
 /// has a backup that differs from the primary, whose results the clients have, while the third is silent.
 class PeerMonitor {
  public:
-  /// The arguments outlive this object.
+  using ReportCallback = std::function<void(const Address&, const PeerReport&)>;
+
+  /// The arguments outlive this object. `on_report` gets each report on its arrival.
   PeerMonitor(const Address& address, Consensus& consensus, const ChecksumHistory& history,
-              ConnectionExpiry& expiry, PrimaryObserver& observer, PeerSessions& peers,
-              PeerReleases& releases, const LogPort& log_port, Duration election_timeout,
+              ConnectionExpiry& expiry, ReportCallback on_report, PeerSessions& peers, PeerReleases& releases,
+              const LogPort& log_port, Duration election_timeout,
               std::function<void(const std::string&)> log_warning)
       : address_(address),
         consensus_(consensus),
         history_(history),
         expiry_(expiry),
-        observer_(observer),
+        on_report_(std::move(on_report)),
         peers_(peers),
         releases_(releases),
         log_port_(log_port),
@@ -57,6 +58,8 @@ class PeerMonitor {
   void poll(TimePoint now);
   /// Whether a primary must not start to serve yet, because it lacks the methods of a member that may be up.
   bool is_awaiting_report(TimePoint now) const;
+  /// See ConsensusHost.
+  bool has_silent_main_port(MemberId id) const;
   /// True on a primary whose backups report each other as silent, so that neither could take over.
   bool are_backups_partitioned() const { return are_backups_partitioned_; }
 
@@ -69,12 +72,13 @@ class PeerMonitor {
   /// At the end of a round.
   void compare_with_primary();
   void check_backup_link();
+  void check_main_ports();
 
   const Address address_;
   Consensus& consensus_;
   const ChecksumHistory& history_;
   ConnectionExpiry& expiry_;
-  PrimaryObserver& observer_;
+  const ReportCallback on_report_;
   PeerSessions& peers_;
   PeerReleases& releases_;
   const LogPort log_port_;
@@ -99,6 +103,9 @@ class PeerMonitor {
     /// Of its latest report.
     std::vector<MemberId> silent_member_ids;
     Duration election_timeout{};
+    /// It did not respond to this primary at the start of the round.
+    bool was_down = false;
+    bool is_main_port_silent = false;
   };
   /// To the other members.
   std::map<MemberId, Link> links_;

@@ -57,6 +57,39 @@ TEST_F(StoreErrorTest, ChangeOfMembersThatWaitsForTheWholeStoreDelaysNoCommit) {
   expect_convergence();
 }
 
+// See journal/bugs/store-outage-handover-strands-primary.md for these two.
+TEST_F(StoreErrorTest, SuccessorSendsNoSwapDuringAnOutageOfTheWholeStore) {
+  start_shard();
+  // The new process reads the record, but can join only during the outage.
+  shard->block_node(kB, 1);
+  restart_process(kB);
+  run_for(milliseconds(100));
+  shard->get_store().set_available(false);
+  run_for(seconds(2));
+  shard->block_node(kB, -1);
+  run_load(seconds(4), milliseconds(2));
+  // From now on a request takes so long that its sender is dead when it lands.
+  shard->get_store().set_faults({.min_delay = seconds(1), .max_delay = seconds(1), .timeout = seconds(3)});
+  shard->get_store().set_available(true);
+  run_load(milliseconds(600), milliseconds(2));
+  shard->kill_process(kC);
+  run_for(seconds(2));
+  shard->get_store().set_faults({});
+  shard->start_process(kC);
+  wait_until_healthy();
+  EXPECT_EQ(shard->find_primary(), kA);
+}
+
+TEST_F(StoreErrorTest, PrimaryThatLeavesTurnsToTheBackupThatHasTheStore) {
+  for (const std::size_t backup : {kB, kC}) {
+    start_shard();
+    shard->get_store().set_reachable(backup, false);
+    get_consensus(kA).request_leave();
+    run_for(seconds(1));
+    EXPECT_EQ(shard->find_primary(), backup == kB ? kC : kB);
+  }
+}
+
 TEST_F(StoreErrorTest, ProcessOnTheDirectoryOfAnotherClusterCanLeave) {
   options.has_disks = true;
   start_shard();

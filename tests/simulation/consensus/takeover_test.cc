@@ -81,15 +81,32 @@ TEST_F(TakeoverTest, OwnPauseIsNotSilence) {
   EXPECT_EQ(shard->get_stored_record().value().epoch, 1);
 }
 
-TEST_F(TakeoverTest, SlownessThatEveryPrimaryHasCausesOneHandoverPerMinute) {
-  start_shard();
-  // The round trip grows by steps, so that no process is silent for an election timeout.
-  for (const Duration delay : {milliseconds(10), milliseconds(20), milliseconds(28)}) {
-    shard->set_network_faults({.min_delay = delay, .max_delay = delay});
-    run_load(milliseconds(100), milliseconds(5));
+class SlowCommitTest : public ShardFixture {
+ protected:
+  /// Returns after the first handover.
+  void start_slow_shard() {
+    start_shard();
+    // The round trip grows by steps, so that no process is silent for an election timeout.
+    for (const Duration delay : {milliseconds(10), milliseconds(20), milliseconds(28)}) {
+      shard->set_network_faults({.min_delay = delay, .max_delay = delay});
+      run_load(milliseconds(100), milliseconds(5));
+    }
+    run_load(seconds(3), milliseconds(5));
+    EXPECT_EQ(shard->get_stored_record().value().epoch, 2);
   }
-  run_load(seconds(3), milliseconds(5));
-  EXPECT_EQ(shard->get_stored_record().value().epoch, 2);
+};
+
+// See journal/bugs/handover-rules-alternate.md.
+TEST_F(SlowCommitTest, SlowPrimaryThatGetsItsRoleBackKeepsIt) {
+  start_slow_shard();
+  ASSERT_EQ(get_consensus(wait_for_primary()).request_handover(get_status(kA).self.address), "");
+  run_load(seconds(20), milliseconds(5));
+  EXPECT_EQ(shard->find_primary(), kA);
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 3);
+}
+
+TEST_F(SlowCommitTest, SlownessThatEveryPrimaryHasCausesOneHandoverPerMinute) {
+  start_slow_shard();
   EXPECT_LT(run_load(seconds(55), milliseconds(5)), milliseconds(20));
   EXPECT_EQ(shard->get_stored_record().value().epoch, 2);
   run_load(seconds(10), milliseconds(5));

@@ -30,6 +30,20 @@ class PrimaryChoiceTest : public StallingHostFixture {
     return nodes;
   }
 
+  /// Drops every datagram to the port at which clients call one replica.
+  void block_main_port(std::size_t index) {
+    simulation.set_send_filter(
+        [address = get_node(index).get_address()](const crpc::testing::Datagram& datagram) {
+          return datagram.destination == address ? crpc::testing::Verdict::kDrop
+                                                 : crpc::testing::Verdict::kForward;
+        });
+  }
+  /// Returns once the drain of replica 0 has ended, and its process too.
+  void stop_first_replica() {
+    EXPECT_TRUE(get_replica(0).drain(5s)) << log_text;
+    get_node(0).stop();
+  }
+
   static constexpr Duration kLatency = 500us;
 };
 
@@ -49,6 +63,79 @@ TEST_F(PrimaryChoiceTest, PrimaryThatNoClientReachesHandsOverWithinTheDefaultTim
   ASSERT_NE(wait_for_primary(), 0U);
   EXPECT_EQ(count_failures(), 0U);
 }
+
+// See journal/bugs/silent-main-port-never-hands-over.md for these six.
+TEST_F(PrimaryChoiceTest, PrimaryWhoseMainPortIsBlockedHandsOver) {
+  start_two_clients(200);
+  block_main_port(0);
+  simulation.run_for(3s);
+  EXPECT_GT(measure_goodput(3s), 170);
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, PrimaryWhoseServerThreadIsBlockedHandsOverToTheLastBackup) {
+  start_two_clients(200);
+  get_node(1).crash();
+  simulation.run_for(500ms);
+  get_node(0).consume_cpu_time(60s, 0);
+  simulation.run_for(3s);
+  EXPECT_GT(measure_goodput(3s), 170);
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, ServerThreadThatBlocksForASecondCausesNoHandover) {
+  start_two_clients(200);
+  for (int count = 0; count < 10; ++count) {
+    get_node(0).consume_cpu_time(1200ms, 0);
+    simulation.run_for(1310ms);
+  }
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, LongHandlerThatFollowsThePrimaryCausesOneHandover) {
+  start_two_clients(200);
+  for (int count = 0; count < 4; ++count) {
+    get_node(wait_for_primary()).consume_cpu_time(8s, 0);
+    simulation.run_for(9s);
+  }
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+  block_main_port(wait_for_primary());
+  simulation.run_for(12s);
+  EXPECT_GT(measure_goodput(1s), 150);
+}
+
+class BlockedBackupTest : public PrimaryChoiceTest, public ::testing::WithParamInterface<std::size_t> {};
+
+TEST_P(BlockedBackupTest, DrainChoosesTheOtherBackup) {
+  start_two_clients(200);
+  block_main_port(GetParam());
+  simulation.run_for(3s);
+  stop_first_replica();
+  measure_goodput(2s);
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+  EXPECT_EQ(count_failures(), 0U);
+}
+
+TEST_P(BlockedBackupTest, ShardRecoversFromADrainJustAfterTheFault) {
+  start_two_clients(200);
+  block_main_port(GetParam());
+  stop_first_replica();
+  simulation.run_for(4s);
+  EXPECT_GT(measure_goodput(1s), 150) << log_text;
+}
+
+// See journal/bugs/handover-ignores-eligible-backup.md.
+TEST_P(BlockedBackupTest, CutOffClientsMoveThePrimaryToTheBackupThatStays) {
+  const std::vector<crpc::testing::Node*> nodes = start_two_clients(200);
+  cluster->replace_machine(0, GetParam()).get_node().crash();
+  simulation.run_for(2s);
+  set_primary_loss(nodes, 1);
+  measure_goodput(3s);
+  EXPECT_EQ(wait_for_primary(), kReplicaCount - GetParam()) << log_text;
+  EXPECT_EQ(count_failures(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(BothBackups, BlockedBackupTest, ::testing::Values(1, 2));
 
 // See journal/bugs/handover-rules-with-fixed-limits.md for these four.
 TEST_F(PrimaryChoiceTest, UnreachablePrimaryHandsOverDespiteALongElectionTimeout) {

@@ -73,6 +73,39 @@ TEST_F(RecordLimitTest, AnUnacknowledgedRecordOutlivesTheLoggingOfAcknowledgemen
   EXPECT_EQ(get_replica(1).get_statistics().commands_applied, 4);
 }
 
+TEST_F(RecordLimitTest, TheRecordOfAHungCallOutlivesTheWatermark) {
+  options.replica.data_directory = "data";
+  options.replica.election_timeout = 1s;
+  start_shard();
+  crpc::testing::NodeOptions node_options;
+  node_options.tuning.give_up_timeout = 1s;
+  const Session hung_session = open_session(simulation.add_client(node_options));
+  ASSERT_EQ(call_method(hung_session, kAppendMethod, "a"), "1");
+  // These records stay, so the primary logs acknowledgements throughout.
+  ASSERT_EQ(append_item("b"), "2");
+  simulation.partition_one_way(get_node(0), *client);
+  for (int count = 0; count < 3; ++count) start_call(session, kSummaryMethod, "large", {.timeout = 100s});
+  simulation.run_for(500ms);
+  for (const std::size_t index : {1, 2}) get_machine(index).set_disk_delay(15s);
+  std::vector<std::string> resolutions;
+  const CallOptions call_options{.timeout = 100ms, .on_resolution = [&](const CallResult& result) {
+                                   resolutions.push_back(describe_result(result));
+                                 }};
+  const auto outcome = start_call(hung_session, kAppendMethod, "c", call_options);
+  simulation.run_for(900ms);
+  ASSERT_THAT(*outcome, HasSubstr("timeout/unknown"));
+  // This call keeps the connection open until the hung one has finished.
+  const auto later_outcome = start_call(hung_session, kAppendMethod, "d", {.timeout = 100s});
+  ASSERT_TRUE(simulation.run_until([&] { return get_state(0).items.size() == 3; }, 20s));
+  simulation.run_for(500ms);
+  ASSERT_EQ(*later_outcome, "");
+  ASSERT_THAT(resolutions, ::testing::IsEmpty());
+  for (const std::size_t index : {1, 2}) get_machine(index).set_disk_delay(500us);
+  ASSERT_TRUE(simulation.run_until([&] { return !resolutions.empty(); }, 20s));
+  EXPECT_THAT(resolutions, ::testing::ElementsAre("3"));
+  EXPECT_GT(get_record_bytes(), 3 * kLargeResultBytes);
+}
+
 TEST_F(RecordLimitTest, ABurstOfLargeResultsStaysWithinTheLimitAndFinishes) {
   ASSERT_EQ(append_item("a"), "1");
   std::vector<std::shared_ptr<std::string>> outcomes;
