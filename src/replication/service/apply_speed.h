@@ -85,7 +85,7 @@ class CallRateMeter {
     duration_ +=
         std::min(start_time - std::exchange(end_time_, end_time), kMaxCountedPause) + (end_time - start_time);
     call_count_ += static_cast<Duration::rep>(call_count);
-    if (duration_ < kInterval) return;
+    if (duration_ < kInterval && kMaxTimePerCall * call_count_ < kInterval) return;
     low_interval_count_ =
         duration_ <= kMaxTimePerCall * call_count_ ? 0 : std::min(low_interval_count_ + 1, 2);
     duration_ = {};

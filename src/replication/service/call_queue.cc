@@ -445,7 +445,9 @@ void CallQueue::submit_open_batch(const FairQueue::Turn* turn) {
     submitted_batches_.push_back(std::move(open_batch_));
   }
   SocketBatch& batch = *submitted_batches_.back();
-  const auto call_count = static_cast<Duration::rep>(batch.calls.size());
+  // The openings and resolutions of a takeover say nothing about the time of operations.
+  const Duration::rep call_count =
+      std::ranges::count_if(batch.calls, [](const QueuedCall& call) { return call.method != nullptr; });
   const Duration expected_time =
       (turn != nullptr ? turn->expected_time : waiting_calls_.get_default_call_time()) * call_count;
   if (turn != nullptr) {
@@ -483,6 +485,7 @@ void CallQueue::send_answers() {
     for (const crpc::detail::HeldCallId id : std::exchange(undecided_ids_, {})) socket_.abort_call(id);
   }
   if (std::exchange(answered_period_, period) != period) [[unlikely]] {
+    if (period != kNotServing) waiting_calls_.set_default_call_time(context_.serving.get_initial_call_time());
     for (const WaitingCall& call : waiting_calls_.take_calls_if(
              [period](const WaitingCall& waiting_call) { return waiting_call.period != period; }))
       refuse_outdated_call(call);
@@ -587,7 +590,7 @@ void CallQueue::answer_batch(const SocketBatch& batch, TimePoint now) {
   socket_.set_stage_times(batch.stage_times);
   FieldReader record_results(batch.results.get_view());
   FieldReader query_results(batch.results.get_view().subspan(batch.query_offset));
-  std::size_t finished_count = batch.calls.size();
+  std::size_t finished_count = 0;
   for (const QueuedCall& call : batch.calls) {
     if (call.kind >= CallKind::kRefusedQuery) [[unlikely]] {
       FieldReader& results = call.kind == CallKind::kExpire ? record_results : query_results;
@@ -599,10 +602,10 @@ void CallQueue::answer_batch(const SocketBatch& batch, TimePoint now) {
       FieldReader& results = call.kind == CallKind::kQuery ? query_results : record_results;
       if (results.is_finished()) [[unlikely]] {
         postpone_query(batch, call, now);
-        --finished_count;
         continue;
       }
       current_result_ = read_result(results);
+      finished_count += call.method != nullptr;
     } else if (batch.outcome == BatchOutcome::kUndecided && call.kind == CallKind::kCommand) {
       // The next primary may commit the command. Any other call has no effect that a repetition would double.
       undecided_ids_.push_back(call.id);

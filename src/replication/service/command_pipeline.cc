@@ -64,6 +64,8 @@ bool CommandPipeline::begin_period() {
   do_queries_read_time_ = false;
   serving_.set_history({consensus_.get_cluster_id(), epoch_});
   serving_.set_first_intact_generation(consensus_.get_first_intact_generation());
+  serving_.set_initial_call_time(speed_.estimate_time(1));
+  serving_.set_rate_high(rate_.is_rate_high());
   serving_.set_period(period_);
   serving_.wake_sockets();
   return true;
@@ -290,8 +292,9 @@ void CommandPipeline::apply_entry(const CommittedEntry& committed) {
     state_.apply_records_without_results(records, results_);
     results_.clear(kMaxRetainedResultBytes);
     const TimePoint start_time = std::exchange(time_, clock_.get_time());
-    speed_.record_group(std::max<std::size_t>(statistics_.commands_applied - previous_count, 1),
-                        time_ - start_time);
+    const std::size_t call_count = std::max<std::size_t>(statistics_.commands_applied - previous_count, 1);
+    speed_.record_group(call_count, time_ - start_time);
+    rate_.record_group(call_count, start_time, time_);
   }
   checksums_.record_entry(committed.index, previous_time, state_);
 }

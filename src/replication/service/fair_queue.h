@@ -54,6 +54,7 @@ class FairQueue {
   bool empty() const { return schedule_.empty(); }
   /// The low estimate for a connection without a measurement.
   Duration get_default_call_time() const { return default_call_time_; }
+  void set_default_call_time(Duration call_time) { default_call_time_ = call_time; }
   /// Returns the time of the waiting calls, on all sockets, that would precede a new one of the connection.
   Duration estimate_wait(std::uint64_t connection_id) const;
 

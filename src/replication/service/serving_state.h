@@ -54,6 +54,9 @@ class ServingState {
     if (backlog != get_backlog()) backlog_.store(backlog, std::memory_order_relaxed);
   }
 
+  /// The time per command that the replica had measured when the period began, usually as a backup.
+  Duration get_initial_call_time() const { return initial_call_time_.load(); }
+  void set_initial_call_time(Duration call_time) { initial_call_time_.store(call_time); }
   /// See ApplyWindow.
   Duration get_window() const { return window_.load(std::memory_order_relaxed); }
   void set_window(Duration window) {
@@ -145,6 +148,7 @@ class ServingState {
   alignas(64) std::atomic<ServingPeriod> period_{kNotServing};
   std::atomic<Duration> backlog_{};
   std::atomic<Duration> window_{ApplyWindow::kMinWindow};
+  std::atomic<Duration> initial_call_time_{};
   std::atomic<bool> is_rate_high_{false};
   std::atomic<std::size_t> full_batch_call_count_{kMaxBatchCallCount};
   std::atomic<std::uint64_t> round_{1};

@@ -56,6 +56,19 @@ TEST_F(FairAdmissionTest, WaitingCommandsAreAppliedOnceAcrossAHandover) {
   EXPECT_EQ(get_replica(1).get_statistics().commands_applied, kCommandCount + 10);
 }
 
+TEST_F(FairAdmissionTest, NewPrimaryRefusesTheExcessOfItsFirstBurst) {
+  start_shard();
+  for (int count = 0; count < 15; ++count) ASSERT_EQ(append_item("20000"), "");
+  simulation.run_for(100ms);
+  transfer_primary(1);
+  const auto counts = std::make_shared<CallCounts>();
+  for (int count = 0; count < 200; ++count) start_operation(session, kAppendMethod, 20ms, counts);
+  simulation.run_for(1s);
+  EXPECT_GT(counts->success_count, 0);
+  EXPECT_EQ(counts->success_count + counts->failure_count, 200);
+  EXPECT_EQ(counts->unknown_count, 0);
+}
+
 TEST(CallRateMeterTest, OnlyLastingSlownessEndsAHighRate) {
   detail::CallRateMeter meter;
   TimePoint time(1h);
