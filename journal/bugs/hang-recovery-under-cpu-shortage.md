@@ -66,3 +66,5 @@ The records of two runs, and a trace of the windows in one, show three parts.
    That is the congestion law: transfers yield to any queue in the network, because small calls wait behind them. It was not changed.
 3. Some of those calls timed out, so the connection counted as late, and further calls were refused for the other connections' backlog. A call that needs at most a quarter of its connection's
    [own rate](slow-readers.md#they-also-got-that-client-refused) is now admitted.
+
+**These fixes do not make the scenario pass.** On an idle machine, without the Python client, seed 4101 missed its limit in three of three runs before them, and in three of three after. Part 2 remains.

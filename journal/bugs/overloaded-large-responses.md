@@ -18,6 +18,13 @@ That call was admitted, and used the link until it was paused or timed out. No c
 
 The last two rows were not kept. They refuse a client that was never late, and may have its own link, because of the backlog of slow readers. One client must not starve another, and that ranks above goodput.
 
+With real processes at three times the link's rate, successes of about 360 calls, in three alternating runs on a loaded host:
+
+| | 5dc1139 | Before | After |
+|---|---|---|---|
+| 48 clients, 200 ms | 85 to 96 | 73 to 89 | 93 to 94 |
+| 80 clients, 150 ms | 72 to 81 | 65 to 77 | 79 to 88 |
+
 **Cost.** 2 bytes per connection.
 
 **Test.** `SharedLinkOverload.DozensOfClientsWithOverloaded4MegabyteResponsesKeepTheLinkUseful`. Seed 2 would miss its limit of 75%.

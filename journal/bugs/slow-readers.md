@@ -42,18 +42,32 @@ With 300 slow clients instead of 200, it showed for 8 of 12 healthy clients, and
 **Fix.** The server remembers each connection's rate in its latest transfer, without stalls of over an eighth of the timeout.
 
 - A call that needs at most a quarter of that rate is not refused for the backlog. Nor is a connection's first transfer, if another one has twice its timeout.
-- A connection is slow below 10 MB/s, or if it has no rate yet and a timeout above 2 s. Once another one finds the memory nearly full, slow ones leave an eighth of it free, until half of the memory is.
+- A connection is slow below 10 MB/s, or if it has no rate yet and a timeout above 2 s. While 16 or more clients hold large messages, slow ones leave an eighth of the memory free.
 
-| Virtual time, responses in the third second, of 29 | Before | After |
+| Virtual time, responses per second, of 29 | Before | After |
 |---|---|---|
 | The memory is full | 0 | 28 |
 | The healthy client was paused for 1.2 s | 1 | 29 |
 
 **Failed attempts.** Exempting every connection without a rate let clients that had found no memory repeat an overload (`ClientsThatFoundNoMemoryDoNotRepeatTheOverload`). Counting only measured connections as slow starved the healthy client
-for the 5 s in which the others filled the memory. Keeping the eighth free at all times refused calls that fit, and failed three tests.
+for the 5 s in which the others filled the memory. Keeping the eighth free at all times refused calls of a few clients that fit, and failed three tests.
+Keeping it only once a fast client had found the memory full starved that client for up to 7 s with real processes, because 300 equal shares finish nothing for a long time.
 
-**Cost.** 4 bytes per connection. While the memory is contended, slow clients get 13/16 of it instead of 15/16.
+**Cost.** 4 bytes per connection. With many clients, slow clients get 13/16 of it instead of 15/16.
 
-**Limits.** A fast client is refused until slow ones have freed enough, which took under 1 s above. With a timeout above 2 s, it competes with them as an equal until its first transfer.
+**Limits.** With a timeout above 2 s, a new fast client competes with the slow ones as an equal until its first transfer.
 
 **Tests.** `SlowReaderAdmission.*`.
+
+## Open: a server whose sends are slow
+
+On another machine, 300 slow clients with a timeout of 5 s held the healthy ones to 1 to 6 MB/s in two of three runs, before and after that fix. Those runs were not traced. Virtual time shows the same rates once a batch costs
+the server 35 us, even with 10 slow clients. Their link carries 22,000 datagrams per second, each in its own batch, which takes 80% of the thread. A trace shows two limits:
+
+- With 10 clients, the wait for the others' sends counts as a queue in the network, and the healthy flow's target is a tenth of the server's: 265 bytes.
+- With 250, the thread is saturated, and the bulk interval of 7 to 16 ms applies to all flows.
+
+**Failed attempt.** A target of 400 us instead of 30 us for the socket's queue, while small calls are rare, raised the healthy client from 2 to 15 responses per second at 30 us per batch, and changed nothing at 35 us or more.
+The slow flows would need larger batches. They send single datagrams so that an incast does not overflow a shallow queue.
+
+**Test.** `KnownIssue.SlowReadersLeaveAServerWithSlowSendsToAFastReader`.

@@ -31,5 +31,31 @@ TEST(KnownIssue, TransfersOfManyRareCallersKeepTheLinkUseful) {
                           "each client's first call is admitted");
 }
 
+// See journal/bugs/slow-readers.md. The slow link carries 22,000 datagrams per second, each in its own batch.
+TEST(KnownIssue, SlowReadersLeaveAServerWithSlowSendsToAFastReader) {
+  const auto count_fast_responses = [](std::size_t slow_reader_count) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_inline_server(
+        0s, {.hardware = {.cpu_per_batch = 10us, .cpu_per_datagram = 1us, .cpu_per_sent_batch = 25us}});
+    Node& slow_host = star.simulation.add_client(
+        {.thread_count = 10,
+         .hardware = {.ingress_bits_per_second = 250e6, .ingress_queue_bytes = 1'000'000}});
+    for (std::size_t index = 0; index < slow_reader_count; ++index) {
+      const Session session =
+          slow_host.get_endpoint(index).open_session(star.server->get_address(), kUnnamedSession);
+      star.workload.add_stream(session, {32, 2'000'000, {.timeout = 5s}}).start_closed_loop(1);
+    }
+    star.simulation.run_for(1s);
+    star.client_options.hardware.ingress_bits_per_second = 1e9;
+    CallStream& calls = star.add_client({32, 4'000'000});
+    calls.start_closed_loop(1);
+    star.simulation.run_for(1s);
+    return calls.ok_count;
+  };
+  ASSERT_GT(count_fast_responses(0), 20U);
+  const std::uint64_t response_count = count_fast_responses(10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(response_count, 5U), "response_count");
+}
+
 }  // namespace
 }  // namespace crpc::testing

@@ -3,8 +3,10 @@
 namespace crpc::detail {
 namespace {
 
-/// Slow connections leave this part of the limit to the others, once one of those has needed it.
+/// Slow connections leave this part of the limit to the others.
 constexpr std::size_t kFastClientDivisor = 8;
+/// With fewer clients that hold large messages, that part would be only one or two of those.
+constexpr std::size_t kMinContendingClients = 16;
 
 }  // namespace
 
@@ -27,11 +29,9 @@ bool MemoryAccount::apply_rule(const Demand& demand, std::size_t used_small_byte
   // A client must leave as much free as it holds, so it gets about half of the limit.
   std::size_t free_bytes = demand.is_new_call ? held_bytes : 0;
   // Together, slow clients would keep all of it, and take back each part that one of them frees.
-  const std::size_t fast_client_bytes = std::min(limit_bytes_ / kFastClientDivisor, get_large_bytes());
-  if (demand.is_new_call && !is_privileged_method(demand.method)) {
-    has_fast_demand_ |= !demand.is_slow && used_bytes + demand.byte_count + fast_client_bytes > max_bytes;
-    if (demand.is_slow && has_fast_demand_) free_bytes = std::max(free_bytes, fast_client_bytes);
-  }
+  if (demand.is_slow && bytes_by_client_.size() >= kMinContendingClients &&
+      !is_privileged_method(demand.method))
+    free_bytes = std::max(free_bytes, std::min(limit_bytes_ / kFastClientDivisor, get_large_bytes()));
   return used_bytes + demand.byte_count + free_bytes <= max_bytes;
 }
 
@@ -51,7 +51,6 @@ void MemoryAccount::apply_change(const MemoryCharge& charge, std::size_t change)
   if (change == 0) return;
   const std::scoped_lock lock(mutex_);
   large_bytes_.store(get_large_bytes() + change, std::memory_order_relaxed);
-  has_fast_demand_ &= get_large_bytes() > limit_bytes_ / 2;
   const std::size_t held_bytes = update_count(bytes_by_client_, charge.client_id, change);
   excess_bytes_ += count_excess_bytes(held_bytes) - count_excess_bytes(held_bytes - change);
   if (charge.is_response) {

@@ -100,8 +100,6 @@ class MemoryAccount {
   /// What clients hold beyond `max_share_bytes_`.
   std::size_t excess_bytes_ = 0;
   std::size_t control_request_bytes_ = 0;
-  /// A connection that is not slow has found the memory nearly full, and half of it is still in use.
-  mutable bool has_fast_demand_ = false;
 };
 
 /// The memory of one deferred call, for any thread. `account` is valid until the call is answered.

@@ -34,15 +34,19 @@ class SlowReaderAdmission : public ControlTest {
 TEST_F(SlowReaderAdmission, SlowReadersLeaveMemoryToAFastOne) {
   start_slow_readers(48 << 20, 60s);
   ASSERT_GT(get_server_statistics().calls_refused, 0U);
-  expect_full_rate(start_fast_reader(), 2s);
+  expect_full_rate(start_fast_reader(), 0s);
 }
 
 TEST_F(SlowReaderAdmission, RefusalForMemoryDoesNotSubjectAFastReaderToTheirBacklog) {
   start_slow_readers(48 << 20, 5s);
+  // Their responses take the rest of the memory.
+  client_options.hardware.ingress_bits_per_second = 1e9;
+  for (int index = 0; index < 4; ++index) add_client({32, 4'000'000}).issue_call();
+  simulation.run_for(1ms);
   const CallStream& calls = start_fast_reader();
   simulation.run_for(10ms);
   ASSERT_GT(calls.failure_count, 0U);
-  expect_full_rate(calls, 2s);
+  expect_full_rate(calls, 200ms);
 }
 
 TEST_F(SlowReaderAdmission, OneTimeoutDoesNotSubjectAFastReaderToTheirBacklog) {
