@@ -24,7 +24,7 @@ The refresh every 2.5 to 5 s had three jobs.
 
 | Job | Now |
 |---|---|
-| Learn of moved replicas | Each change of the members raises the epoch and ends the connection, so the response to the opening states the replicas. After an opening without them, the client refreshes once. |
+| Learn of moved replicas | A member at a new address ends the connection, by a new epoch or [a retirement](bugs/client-misses-moved-directories.md), so the response to the opening states the replicas. After an opening without them, the client refreshes once. |
 | Tell the [witness](client-witness.md) how far its commands are committed | A release of handle 0, which release 363c3cb2 already answers, in the datagram of a call. It is sent at most every 4 s, and only after a success that the client cannot tell from a query. |
 | Keep connections to the backups | Every 40 s. They start after the first opening, at most 50 shards per second, and over 20 s on a saturated thread. |
 

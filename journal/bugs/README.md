@@ -117,6 +117,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A primary whose main port was silent kept its role for ever](silent-main-port-never-hands-over.md)
 - [A primary that no client reached kept choosing a backup that could not take over](handover-ignores-eligible-backup.md)
 - [A handover during an outage of the store deposed a primary in favour of a dead backup](store-outage-handover-strands-primary.md)
+- [An active client never learned of backups that had moved with their data directories](client-misses-moved-directories.md)
 - [Commands of 15 to 21 ms counted as stalls](short-operations-raise-election-timeout.md)
 - [A creation counted a vote for the former cluster](creation-uses-vote-for-former-cluster.md)
 - [A recovery never completed, because it kept the record's commit position](repeated-recovery-keeps-commit-position.md)

@@ -92,7 +92,8 @@ ShardLocator::~ShardLocator() { registry_->locators.erase({directory_->cluster.g
 
 ControlBudget& ShardLocator::get_budget() const { return registry_->budget; }
 
-// Every change of the members raises the epoch, and so ends the connection that `response` has opened.
+// A member at a new address ends the connection that `response` has opened: either the epoch rises, or the
+// primary retires the connection.
 void ShardLocator::record_opening(const OpenResponse& response) {
   record_contact(loop_.get_time());
   if (!std::exchange(has_had_opening_, true)) {

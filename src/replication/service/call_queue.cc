@@ -474,6 +474,10 @@ void CallQueue::send_answers() {
   if (const std::uint64_t round = context_.serving.get_acknowledgement_round();
       std::exchange(acknowledgement_round_, round) != round) [[unlikely]]
     log_acknowledgements();
+  if (const std::uint64_t round = context_.serving.get_retirement_round();
+      std::exchange(retirement_round_, round) != round) [[unlikely]] {
+    for (const auto& entry : bindings_) socket_.retire_connection(entry.first);
+  }
   if (const std::byte* const input = context_.serving.get_hung_query()) [[unlikely]]
     refuse_hung_query(input);
   const ServingPeriod period = context_.serving.get_period();

@@ -198,6 +198,7 @@ class CallQueue final : public crpc::detail::CallHolder {
   std::optional<std::uint64_t> cached_connection_id_;
   Binding cached_binding_;
   std::uint64_t acknowledgement_round_ = 0;
+  std::uint64_t retirement_round_ = 0;
   /// Commands whose connections are about to be aborted.
   std::vector<crpc::detail::HeldCallId> undecided_ids_;
   /// That of the latest send_answers.

@@ -84,6 +84,13 @@ class ServingState {
   std::uint64_t get_acknowledgement_round() const { return acknowledgement_round_.load(); }
   void start_acknowledgement_round() { ++acknowledgement_round_; }
 
+  /// Each increase asks the sockets to retire their connections, so that the clients learn the location anew.
+  std::uint64_t get_retirement_round() const { return retirement_round_.load(); }
+  void start_retirement_round() {
+    ++retirement_round_;
+    wake_sockets();
+  }
+
   void begin_work(TimePoint now) {
     if (hung_query_.load(std::memory_order_relaxed) != nullptr)
       hung_query_.store(nullptr, std::memory_order_relaxed);
@@ -153,6 +160,7 @@ class ServingState {
   std::atomic<std::size_t> full_batch_call_count_{kMaxBatchCallCount};
   std::atomic<std::uint64_t> round_{1};
   std::atomic<std::uint64_t> acknowledgement_round_{0};
+  std::atomic<std::uint64_t> retirement_round_{0};
   std::atomic<const std::byte*> hung_query_{nullptr};
   WorkMonitor work_;
   FairQueueTotals queue_totals_;

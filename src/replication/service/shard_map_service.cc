@@ -86,12 +86,26 @@ void ShardMapService::handle_request(ServerCall call, const ReplicatedState* sta
       });
 }
 
+// A member that moves with its data directory does not raise the epoch, and a client learns the location only
+// from an opening.
+void ShardMapService::publish_location(const ShardRecord& record) {
+  const ShardLocation location = make_location(record);
+  serving_.set_location(location);
+  const bool is_new_epoch =
+      std::exchange(published_version_, {record.epoch, record.revision}).first != record.epoch;
+  std::erase_if(announced_addresses_,
+                [&](const Address& address) { return std::ranges::count(location.replicas, address) == 0; });
+  const bool has_new_address = std::ranges::any_of(record.members, [this](const Member& member) {
+    return member.id != 0 && std::ranges::count(announced_addresses_, member.address) == 0;
+  });
+  if (is_new_epoch || has_new_address) announced_addresses_ = location.replicas;
+  if (!is_new_epoch && has_new_address) serving_.start_retirement_round();
+}
+
 void ShardMapService::poll() {
   const ShardRecord* record = consensus_.get_record();
-  if (record != nullptr && published_version_ != std::pair(record->epoch, record->revision)) {
-    serving_.set_location(make_location(*record));
-    published_version_ = {record->epoch, record->revision};
-  }
+  if (record != nullptr && published_version_ != std::pair(record->epoch, record->revision))
+    publish_location(*record);
   const Epoch epoch =
       std::max(record != nullptr ? record->epoch : 0, consensus_.get_primary() ? consensus_.get_epoch() : 0);
   const std::pair state(epoch, is_serving());

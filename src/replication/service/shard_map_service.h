@@ -34,6 +34,9 @@ class ShardMapService {
   ShardLocation get_own_location() const;
   bool is_serving() const { return serving_.get_period() != kNotServing; }
   void answer_request(ServerCall& call, std::uint32_t shard_index, std::vector<ClaimFinding> findings = {});
+  /// Publishes the location of `record`, and retires the connections whose openings may lack one of its
+  /// members.
+  void publish_location(const ShardRecord& record);
   /// Starts to read the records of the other shards, unless they are recent.
   void refresh_records();
 
@@ -58,6 +61,8 @@ class ShardMapService {
   std::pair<Epoch, bool> announced_state_;
   /// The epoch and revision of the record at the latest ServingState::set_location.
   std::pair<Epoch, std::uint64_t> published_version_;
+  /// The replicas that every location since the start of the epoch, or since the last retirement, has listed.
+  std::vector<Address> announced_addresses_;
   std::map<std::uint64_t, WaitingRequest> waiting_requests_;
   std::uint64_t request_count_ = 0;
   bool may_wait_ = true;

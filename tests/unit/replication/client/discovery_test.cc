@@ -207,6 +207,38 @@ TEST_F(MovedReplicasTest, ClientWithCallsOutlivesAllOfItsSeeds) {
   expect_success(submit_command(session));
 }
 
+// See journal/bugs/client-misses-moved-directories.md.
+TEST_F(MovedReplicasTest, ClientWithCallsLearnsOfBackupsThatMoveWithTheirDirectories) {
+  testing::ClusterOptions options;
+  options.replica.data_directory = "data";
+  start_cluster(options);
+  const Session session = connect_shard();
+  const auto make_calls = [&] {
+    for (int count = 0; count < 4; ++count) {
+      simulation_.run_for(1s);
+      expect_success(submit_command(session));
+    }
+  };
+  make_calls();
+  for (const std::size_t index : {1, 2}) {
+    get_machines().get_machine(0, index).get_node().crash();
+    // A simulated disk cannot move, so the record states that the old member had the new one.
+    testing::Machine& machine = get_machines().replace_machine(0, index);
+    ASSERT_TRUE(
+        simulation_.run_until([&] { return machine.find_replica()->get_status().directory_id != 0; }));
+    std::vector<ShardRecord> records = get_machines().get_records();
+    records.front().members.at(index).directory_id = machine.find_replica()->get_status().directory_id;
+    ++records.front().revision;
+    ++records.front().store_id;  // As the store's own, or this would be a restored record.
+    get_machines().set_records(records);
+    wait_until_healthy();
+  }
+  ASSERT_EQ(get_machines().get_records().front().epoch, 1U);
+  make_calls();
+  get_machines().get_machine(0, 0).get_node().crash();
+  expect_success(submit_command(session));
+}
+
 TEST_F(MovedReplicasTest, IdleClientFindsMovedSeedShardThroughAnother) {
   start_cluster({.shard_count = 2});
   const Session session = connect_shard();
