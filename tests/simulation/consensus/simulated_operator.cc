@@ -83,7 +83,7 @@ void SimulatedOperator::check_kept_entries() const {
   const std::optional<ShardRecord> record = copies.empty() ? std::nullopt : shard_.get_stored_record();
   if (!record) return;
   for (std::size_t count = 0; count < copies.size(); ++count) {
-    std::ranges::rotate(copies, copies.begin() + 1);
+    std::rotate(copies.begin(), copies.begin() + 1, copies.end());
     crpc_tool::ShardReport report{*record, copies};
     report.check_store(*record, shard_.get_store().get_store_id());
     const crpc_tool::RecoveryProposal proposal = choose_proposal(report);
