@@ -22,6 +22,8 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Lagging backups stopped checkpoints](lag-stops-checkpoints.md)
 - [A replica in a restart loop stopped the others' checkpoints](restart-loop-starves-checkpoints.md)
 - [A backup's unapplied commands prolong a takeover](slow-backups-prolong-takeover.md)
+- [A backup's backlog of slow commands blocks cheap calls](throttle-blocks-cheap-calls.md)
+- [A replica that cannot serve yet wins a takeover or a handover](replaying-replica-wins-takeover.md)
 - [A failed `write_snapshot` made the primary refuse calls](failed-snapshot-stops-primary.md)
 - [Cancelling a snapshot blocked the log thread](cancelled-snapshot-blocks-log-thread.md)
 - [A replica whose log thread hangs passes its probes](hung-log-thread-reported-ready.md)

@@ -11,7 +11,7 @@
 A handover did wait, but stopped once a round of catching up took over 3/4 of the previous one. That ratio is the load, so above 75% the backlog that a copy leaves on its source and its recipient counted as applied.
 
 **Fix.** `LagMonitor` measures the age of the oldest committed entry that a process has not received, synced or applied. Each process has one for itself, and the primary one for each peer. No message changed.
-[The rules](../../docs/agreement.md#lag-and-health) for readiness, health, handovers, stops and the pre-vote all use it. `AppendThrottle` makes every wait end, by limiting the calls that the faster backup has not applied.
+[The rules](../../docs/agreement.md#lag-and-health) for readiness, health, handovers, stops and the pre-vote all use it. `AppendThrottle` makes every wait end, by limiting the work that the faster backup has not applied.
 
 | Option for the throttle | Verdict |
 |---|---|
@@ -19,17 +19,18 @@ A handover did wait, but stopped once a round of catching up took over 3/4 of th
 | Append nothing while the lag is too long | Not built. After a copy both backups lag by its duration, so the shard would stop for seconds. |
 | A window of bytes | Failed in `crpc-simulate --limits`. With a tenth of the commands large, one of them paid for dozens of small ones. The offsets of compacted entries were also inexact, and the window grew from 12 to 290 KB in 2 s. |
 | A window of entries | Not built. Entries fill up as soon as calls wait, which would multiply the backlog. |
-| **A window of calls, which shrinks by 1/8 of those applied** | Chosen. A load below 7/8 of the backup's capacity does not notice it, so a rolling restart at 80% refuses nothing. |
+| A window of calls | [Blocked cheap calls](throttle-blocks-cheap-calls.md) behind a backlog of slow ones. |
+| **A window of expected time, which shrinks by 1/8 of what is applied** | Chosen. A load below 7/8 of the backup's capacity does not notice it, so a rolling restart at 80% refuses nothing. |
 
 **Wrong guesses.**
 
 - The primary subtracts the round trip from a peer's lag. It first took the median, which follows a change over a hundred samples: with a round trip that had risen to 56 ms, it throttled a shard without any backlog. It now takes the latest sample.
 - One limit of 1 s served both readiness and health. A backup behind a slow link that lacked under half a second of entries then prolonged a takeover to 1.2 s. Health now has a limit of 200 ms for receiving, and for the faster backup's applying.
-- Only the faster backup had a window. Under an overload of three equal replicas, the other one then kept its backlog, and a step of a rolling restart had not ended after 60 s. It now gets a window too, unless its lag ends by itself or grows by
-  over an eighth of the time. With a copy of about 1.2 s, each step then took 10 to 12 s. Waiting for every slow backup would let one bad machine set the shard's rate.
+- Only the faster backup had a window. Under an overload of three equal replicas, the other one then kept its backlog, and a step of a rolling restart had not ended after 60 s. It now gets a window too, if it is about as fast as the saturated
+  shard. With a copy of about 1.2 s, each step then takes 12 s. Waiting for every slow backup would let one bad machine set the shard's rate.
 - A member that had just been allowed to stop counted as healthy until it was silent. A simulated operator then killed a second replica, and lost a shard in memory. A request to stop now ends `is_healthy`.
 
-**Cost.** While both backups are slower than the load, calls are refused that the primary alone could have served. A backlog of 1 s under a full load costs an eighth of the goodput for 8 s, so a rolling restart at a load of 95% refused 5% of the calls. A rebuilt replica is ready later: at a load of 80%, after five times the duration of its copy.
+**Cost.** While both backups are slower than the load, calls are refused that the primary alone could have served. A backlog of 1 s under a full load costs an eighth of the goodput for 9 s, so a rolling restart at a load of 95% refused 5% of the calls. A rebuilt replica is ready later: at a load of 80%, after five times the duration of its copy.
 A drain can last that long too.
 
 **Tests.** `ReplicaLagTest` and `SlowBackupTest`.

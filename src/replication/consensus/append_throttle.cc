@@ -6,23 +6,21 @@
 namespace crpc::replication::detail::agreement {
 namespace {
 
-/// A window changes by this share of the applied calls. A backlog of 1 s therefore ends within 8 s, and a
-/// load below 7/8 of the backup's capacity does not wait.
-constexpr double kWindowGain = 0.125;
-/// The slower backup's lag is compared over this many election timeouts, and is long from as many on.
+/// A window changes by this fraction of the applied work, and starts with this fraction as room. A backlog of
+/// 1 s therefore ends within 9 s, and a load below 7/8 of the backup's capacity does not wait.
+constexpr int kWindowStepDivisor = 8;
+/// The rates are measured over this many election timeouts, and a lag is long from as many on.
 constexpr int kPeriodTimeouts = LagMonitor::kMaxLagTimeouts / 2;
-/// The change of that lag per time. Below this range it ends by itself, and above it the backup is too slow
-/// for the shard to wait.
-constexpr double kMinLagGrowth = -0.03125;
-constexpr double kMaxLagGrowth = 0.125;
+/// With this much work per time, the load cannot rise much further.
+constexpr double kMinSaturatedRate = 0.75;
+/// The slower backup's rate over the shard's. Below this range the shard does not wait for it, and above it
+/// the backlog ends by itself.
+constexpr double kMinRateRatio = 0.875;
+constexpr double kMaxRateRatio = 1.03;
 /// Bounds the memory while a backup applies nothing.
 constexpr std::size_t kMaxRecordedEntries = std::size_t{2} << 20;
 
 }  // namespace
-
-void AppendThrottle::record_entry(std::size_t call_count) {
-  call_totals_.push_back(call_totals_.back() + call_count);
-}
 
 void AppendThrottle::update_windows() {
   const PeerReplicator* faster = nullptr;
@@ -39,8 +37,8 @@ void AppendThrottle::update_windows() {
     if (faster == nullptr || applied_index > faster->get_report().applied_index) faster = &peer;
     if (slower == nullptr || applied_index <= slower->get_report().applied_index) slower = &peer;
   }
-  for (; call_totals_.size() > (base_index_ < min_applied_index ? 1 : kMaxRecordedEntries); ++base_index_)
-    call_totals_.pop_front();
+  for (; work_totals_.size() > (base_index_ < min_applied_index ? 1 : kMaxRecordedEntries); ++base_index_)
+    work_totals_.pop_front();
   // A backup that writes a snapshot may be the faster one, and the other one far slower.
   const auto can_limit = [&](const PeerReplicator* backup) {
     return backup != nullptr && !is_any_paused && backup->get_report().applied_index >= base_index_;
@@ -66,18 +64,27 @@ void AppendThrottle::update_faster_window(const PeerReplicator* backup) {
 
 void AppendThrottle::update_slower_window(const PeerReplicator* backup) {
   const Duration timeout = process_.options.election_timeout;
-  const Duration lag = backup != nullptr ? backup->get_lag().get_apply_lag() : Duration::zero();
-  bool should_limit = slower_window_.has_value();
-  if (const Duration duration = process_.now - period_start_time_; duration >= kPeriodTimeouts * timeout) {
-    const double growth = 1.0 * (lag - std::exchange(period_start_lag_, lag)) / duration;
-    period_start_time_ = process_.now;
-    const bool is_long =
-        lag > kPeriodTimeouts * timeout || (backup != nullptr && backup->get_lag().is_apply_lagging());
-    should_limit = growth <= kMaxLagGrowth && (should_limit || (is_long && growth >= kMinLagGrowth));
+  if (backup == nullptr || backup->get_lag().get_apply_lag() <= timeout) {
+    period_.reset();
+    saturated_rate_.reset();
+    return slower_window_.reset();
   }
-  // Calls wait neither for its stalls and its link, nor once it has caught up.
-  if (should_limit && lag > timeout && backup->has_responded_within(timeout) &&
-      backup->get_lag().get_receive_lag() <= timeout) {
+  const LagMonitor& lag = backup->get_lag();
+  const Period next_period{process_.now, work_totals_.back(), get_applied_total(*backup)};
+  if (!period_) period_ = next_period;
+  period_->had_faster_window |= faster_window_.has_value();
+  if (const Duration duration = process_.now - period_->start_time; duration >= kPeriodTimeouts * timeout) {
+    const double append_rate = 1.0 * (next_period.appended_total - period_->appended_total) / duration;
+    const double apply_rate = 1.0 * (next_period.applied_total - period_->applied_total) / duration;
+    const bool is_long = lag.get_apply_lag() > kPeriodTimeouts * timeout || lag.is_apply_lagging();
+    const bool is_saturated = append_rate >= kMinSaturatedRate || period_->had_faster_window;
+    if (!saturated_rate_ && is_long && is_saturated && apply_rate <= kMaxRateRatio * append_rate)
+      saturated_rate_ = append_rate;
+    if (saturated_rate_ && apply_rate < kMinRateRatio * *saturated_rate_) saturated_rate_.reset();
+    period_ = next_period;
+  }
+  // Calls wait neither for its stalls nor for its link.
+  if (saturated_rate_ && backup->has_responded_within(timeout) && lag.get_receive_lag() <= timeout) {
     update_window(slower_window_, *backup);
   } else {
     slower_window_.reset();
@@ -88,15 +95,16 @@ void AppendThrottle::update_window(std::optional<Window>& window, const PeerRepl
   const Duration timeout = process_.options.election_timeout;
   const Duration lag = backup.get_lag().get_apply_lag();
   if (lag <= timeout / 2) return window.reset();
-  const std::uint64_t applied_total = call_totals_[backup.get_report().applied_index - base_index_];
-  const auto unapplied_count = static_cast<double>(call_totals_.back() - applied_total);
+  const Duration applied_total = get_applied_total(backup);
+  const Duration unapplied_work = work_totals_.back() - applied_total;
   // The total decreases if the backup that was ahead has left.
-  if (!window || applied_total < window->applied_total) window = {applied_total, unapplied_count};
-  const auto applied_count =
-      static_cast<double>(applied_total - std::exchange(window->applied_total, applied_total));
-  const double step = (lag <= timeout ? kWindowGain : -kWindowGain) * applied_count;
+  if (!window || applied_total < window->applied_total)
+    window = {applied_total, unapplied_work + unapplied_work / kWindowStepDivisor};
+  const Duration step =
+      (applied_total - std::exchange(window->applied_total, applied_total)) / kWindowStepDivisor;
   // Room that a light load has left unused must not admit a long burst.
-  window->call_count = std::clamp(window->call_count + step, 0.0, 2 * unapplied_count);
+  window->size =
+      std::clamp(window->size + (lag <= timeout ? step : -step), Duration::zero(), 2 * unapplied_work);
 }
 
 }  // namespace crpc::replication::detail::agreement

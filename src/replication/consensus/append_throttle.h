@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <deque>
 #include <optional>
 
@@ -9,12 +8,13 @@
 
 namespace crpc::replication::detail::agreement {
 
-/// A new primary serves only after it has applied its log, so windows limit the calls that the backups have
-/// not applied. A window shrinks by a share of what its backup applies: a lighter load does not wait, and the
-/// backlog ends. See journal/bugs/slow-backups-prolong-takeover.md.
+/// A new primary serves only after it has applied its log, so windows limit the work that the backups have
+/// not applied. Work is the time that the primary expects to need for the entries. A window shrinks by a
+/// share of what its backup applies: a lighter load does not wait, and the backlog ends. See
+/// journal/bugs/slow-backups-prolong-takeover.md.
 ///
 /// The backup that is ahead has a window whenever it lags by over an election timeout. The other has one only
-/// for a long backlog that neither shrinks nor grows much, as after a restart under a full load.
+/// for a long backlog while the shard is saturated, and only if it is about as fast as the shard.
 class AppendThrottle {
  public:
   AppendThrottle(const ProcessState& process, const PeerTable& peers, const Membership& membership)
@@ -22,15 +22,22 @@ class AppendThrottle {
 
   bool can_append() const { return has_room(faster_window_) && has_room(slower_window_); }
   /// For each entry of this primary.
-  void record_entry(std::size_t call_count);
+  void record_entry(Duration work) { work_totals_.push_back(work_totals_.back() + work); }
   /// Follows each report and tick.
   void update_windows();
 
  private:
   struct Window {
-    /// The value of `call_totals_` that its backup has applied.
-    std::uint64_t applied_total = 0;
-    double call_count = 0;
+    /// The value of `work_totals_` that its backup has applied.
+    Duration applied_total{};
+    Duration size{};
+  };
+  /// The start of a period over which the slower backup's rate is compared with that of the appends.
+  struct Period {
+    RunTime start_time{};
+    Duration appended_total{};
+    Duration applied_total{};
+    bool had_faster_window = false;
   };
 
   /// Whether `peer` could take over once it has applied its backlog.
@@ -41,22 +48,25 @@ class AppendThrottle {
   /// Creates `window` if it is empty.
   void update_window(std::optional<Window>& window, const PeerReplicator& backup) const;
   bool has_room(const std::optional<Window>& window) const {
-    return !window || static_cast<double>(call_totals_.back() - window->applied_total) <= window->call_count;
+    return !window || work_totals_.back() - window->applied_total <= window->size;
+  }
+  Duration get_applied_total(const PeerReplicator& backup) const {
+    return work_totals_[backup.get_report().applied_index - base_index_];
   }
 
   const ProcessState& process_;
   const PeerTable& peers_;
   const Membership& membership_;
-  /// The calls in this primary's entries up to `base_index_`, and up to each later index.
-  std::deque<std::uint64_t> call_totals_{0};
+  /// The work in this primary's entries up to `base_index_`, and up to each later index.
+  std::deque<Duration> work_totals_{Duration::zero()};
   LogIndex base_index_ = process_.log.get_last_index();
   std::optional<Window> faster_window_;
   std::optional<Window> slower_window_;
   /// When the faster backup last lagged by at most an election timeout.
   RunTime short_lag_time_ = process_.now;
-  /// The start of the period over which the slower backup's lag is compared, and that lag.
-  RunTime period_start_time_ = process_.now;
-  Duration period_start_lag_{};
+  std::optional<Period> period_;
+  /// The work per time of the saturated shard, as long as the slower backup may limit the appends.
+  std::optional<double> saturated_rate_;
 };
 
 }  // namespace crpc::replication::detail::agreement

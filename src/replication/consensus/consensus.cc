@@ -602,10 +602,10 @@ bool Consensus::can_append() const {
   return implementation_->primary_ && implementation_->primary_->can_append();
 }
 
-LogIndex Consensus::append_entry(Buffer buffer, std::size_t call_count) {
+LogIndex Consensus::append_entry(Buffer buffer, Duration work) {
   CRPC_ASSERT(implementation_->primary_);
   CRPC_ASSERT(buffer.size() > kEntryHeaderBytes && buffer.size() <= kEntryHeaderBytes + kMaxEntryBytes);
-  return implementation_->primary_->append_entry(std::move(buffer), call_count);
+  return implementation_->primary_->append_entry(std::move(buffer), work);
 }
 
 std::optional<CommittedEntry> Consensus::take_committed_entry() {

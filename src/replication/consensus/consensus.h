@@ -109,9 +109,9 @@ class Consensus {
   /// backups apply more slowly than the entries arrive.
   bool can_append() const;
   /// Appends and sends the bytes after the first kEntryHeaderBytes of `buffer`, 1 to kMaxEntryBytes of them,
-  /// as an entry of get_epoch(). Requires the role kPrimary; can_append is only advice. `call_count`
-  /// stands for the time that a backup needs to apply it.
-  LogIndex append_entry(Buffer buffer, std::size_t call_count = 1);
+  /// as an entry of get_epoch(). Requires the role kPrimary; can_append is only advice. `work` is the time
+  /// that applying it is expected to take.
+  LogIndex append_entry(Buffer buffer, Duration work = std::chrono::microseconds(1));
   /// Returns the next entry to apply, on every role. An index is skipped only by reading a snapshot.
   std::optional<CommittedEntry> take_committed_entry();
 

@@ -93,6 +93,8 @@ const char* Departures::find_handover_obstacle(const PeerReplicator& peer) const
   if (report.leave_state > max_state) return "is stopping";
   if (std::ranges::count(membership_.get_record().addresses, peer.get_process().address) == 0)
     return "is being replaced";
+  // It could serve only once write_snapshot has returned.
+  if (peer.get_process().id == process_.copy_order.source_id) return "is writing a snapshot";
   if (!peer.is_current() || peer.get_lag().is_storage_lagging() || !peer.get_lag().has_applied_backlog())
     return "has not caught up";
   if (process_.host.has_silent_main_port(peer.get_process().id))

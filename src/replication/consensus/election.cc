@@ -109,8 +109,10 @@ void Election::handle_handover() {
 }
 
 bool Election::is_standby(bool is_applying) const {
+  // A restarted process does not know yet how much of its log is committed.
   return is_applying && find_eligible_record() != nullptr &&
-         (process_.count_unapplied_bytes() == 0 || process_.lag.has_applied_backlog());
+         (process_.log.get_applied_index() == process_.log.get_last_index() ||
+          process_.lag.has_applied_backlog());
 }
 
 bool Election::is_recent(const Vote& vote) const {
@@ -149,6 +151,8 @@ void Election::try_creation(const ShardRecord& record) {
 void Election::try_takeover(const ShardRecord& record, bool is_applying) {
   const LogPosition own_last = process_.log.get_last_position();
   const bool may_defer = get_silence() < 2 * process_.get_election_timeout();
+  const bool is_own_standby = is_standby(is_applying);
+  bool has_faster_voter = false;
   std::vector<Member> supporters;
   for (const auto& [voter, cluster_id, version, response] : votes_) {
     if (!response.agrees || !may_take_over(record, voter)) continue;
@@ -156,13 +160,18 @@ void Election::try_takeover(const ShardRecord& record, bool is_applying) {
     if (last > own_last && !process_.log.find_fetch_index(response.log)) return;
     const bool is_ahead = last > own_last && (last.index > own_last.index + kMaxPreferredFetchCount ||
                                               process_.failed_fetch_epoch == process_.get_epoch());
-    if (may_defer && response.is_standby && (is_ahead || !is_standby(is_applying))) return;
+    if (may_defer && is_ahead && (response.is_standby || !is_own_standby)) return;
     // The other may be no standby only for a short backlog, or for a snapshot that it can cancel.
-    if (may_defer && voter.id != process_.self.id && process_.lag.has_long_backlog()) return;
+    has_faster_voter |= voter.id != process_.self.id && !is_own_standby &&
+                        (response.is_standby || process_.lag.has_long_backlog());
     supporters.push_back(voter);
   }
-  if (is_takeover_quorum(record, supporters, list_short_logs(record)) &&
-      find_best_position() >= get_commit_position(record))
+  if (!is_takeover_quorum(record, supporters, list_short_logs(record)) ||
+      find_best_position() < get_commit_position(record))
+    return;
+  // That voter may have a longer election timeout, so the wait starts only once it could take over too.
+  if (quorum_time_ <= process_.primary_heard_time) quorum_time_ = process_.now;
+  if (!has_faster_voter || process_.now - quorum_time_ >= 2 * process_.get_election_timeout())
     claim_next_epoch(record, record.members);
 }
 

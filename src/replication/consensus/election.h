@@ -70,6 +70,8 @@ class Election {
   /// The latest of each address.
   std::vector<Vote> votes_;
   RunTime next_request_time_{};
+  /// When a quorum first agreed, if that was after the primary was last heard.
+  RunTime quorum_time_{};
   RunTime next_read_time_{};
   /// The last record whose creation this process has agreed to.
   CreationVote creation_vote_;

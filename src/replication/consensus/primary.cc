@@ -16,7 +16,7 @@ Primary::Primary(ProcessState& process, RecordClient& records, const ShardRecord
   ++process_.round;
   process_.primary_address = process_.self.address;
   peers_.set_addresses(process_, list_addresses(record));
-  append_entry(Buffer(kEntryHeaderBytes), 0);
+  append_entry(Buffer(kEntryHeaderBytes), Duration::zero());
 }
 
 bool Primary::can_append() const {
@@ -27,13 +27,13 @@ bool Primary::can_append() const {
          copies_.can_append() && throttle_.can_append();
 }
 
-LogIndex Primary::append_entry(Buffer buffer, std::size_t call_count) {
+LogIndex Primary::append_entry(Buffer buffer, Duration work) {
   ReplicatedLog& log = process_.log;
   LogEntry entry{process_.get_epoch(), {buffer, buffer.get_view().subspan(kEntryHeaderBytes)}};
   encode_in_place(process_.create_message(AppendRequest{get_progress(), {log.get_last_position(), {entry}}}),
                   buffer);
   log.append_entry(std::move(entry));
-  throttle_.record_entry(call_count);
+  throttle_.record_entry(work);
   select_backups();
   for (PeerReplicator& peer : peers_)
     if (!selector_.is_deferred(peer)) peer.offer_last_entry(buffer);

@@ -38,7 +38,7 @@ class Primary {
   /// Returns when poll has work before the next tick, or RunTime::max().
   RunTime get_poll_time() const { return selector_.get_hedge_time(); }
 
-  LogIndex append_entry(Buffer buffer, std::size_t call_count);
+  LogIndex append_entry(Buffer buffer, Duration work);
   BarrierId start_barrier();
   /// For a newer record of the same epoch.
   void update_record(const ShardRecord& record);

@@ -215,13 +215,13 @@ bool CommandPipeline::gather_group(TimePoint now, LogTime wall_time) {
   if (record_bytes == 0 && (!do_queries_read_time_ || wall_time <= appended_time_ + kMaxQueryTimeLag)) {
     group.barrier = consensus_.start_barrier();
   } else {
-    group.index = append_entry(wall_time, batch_count, record_bytes, call_count);
+    group.index = append_entry(wall_time, batch_count, record_bytes, expected_time);
   }
   return is_full;
 }
 
 LogIndex CommandPipeline::append_entry(LogTime wall_time, std::size_t batch_count, std::size_t record_bytes,
-                                       std::size_t call_count) {
+                                       Duration expected_time) {
   Buffer entry(kEntryHeaderBytes + sizeof(EntryHeader) + record_bytes);
   store_value(entry.data() + kEntryHeaderBytes,
               EntryHeader{std::max(entry_version_, state_.get_entry_version()),
@@ -233,7 +233,7 @@ LogIndex CommandPipeline::append_entry(LogTime wall_time, std::size_t batch_coun
     output = std::copy_n(records.data(), records.size(), output);
   }
   appended_time_ = std::max(wall_time, state_.get_time());
-  return consensus_.append_entry(std::move(entry), call_count);
+  return consensus_.append_entry(std::move(entry), expected_time);
 }
 
 // Version 1 would store each acknowledgement as a run.
@@ -261,7 +261,8 @@ void CommandPipeline::wait_for_logged_time() {
   Group& group = groups_.front();
   const auto next = std::ranges::find_if(groups_, [](const Group& other) { return other.index != 0; });
   if (next != groups_.end()) group.wall_time = next->wall_time;
-  group.time_index = next != groups_.end() ? next->index : append_entry(group.wall_time, 0, 0, 1);
+  group.time_index =
+      next != groups_.end() ? next->index : append_entry(group.wall_time, 0, 0, Duration::zero());
 }
 
 bool CommandPipeline::apply_entries(TimePoint now) {

@@ -97,7 +97,7 @@ class CommandPipeline {
   bool gather_group(TimePoint now, LogTime wall_time);
   /// Appends the records of the last `batch_count` taken batches.
   LogIndex append_entry(LogTime wall_time, std::size_t batch_count, std::size_t record_bytes,
-                        std::size_t call_count);
+                        Duration expected_time);
   void request_acknowledgements(TimePoint now);
   void apply_entry(const CommittedEntry& committed);
   /// Returns true if the queries of the oldest group, which has no entry, may run.

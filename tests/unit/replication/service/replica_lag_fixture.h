@@ -4,13 +4,15 @@
 
 namespace crpc::replication::test {
 
-/// Replica 0 is the first primary. A command changes no state unless its input starts with "store".
+/// Replica 0 is the first primary. A command changes no state unless its input starts with "store", and takes
+/// `apply_times` unless it is "cheap".
 class ReplicaLagFixture : public ShardFixture {
  protected:
   ReplicaLagFixture() {
     configure_replica = [this](ListReplica& application) {
       application.machine.command_hook = [this, &application](Operation& command) {
         if (as_text(command.get_input()).starts_with("store")) return false;
+        if (as_text(command.get_input()) == "cheap") return true;
         for (std::size_t index = 0; index < kReplicaCount; ++index) {
           if (get_machine(index).find_replica() == &application.replica)
             get_node(index).consume_cpu_time(apply_times.at(index), 1);

@@ -73,6 +73,43 @@ TEST_F(ReplicaLagTest, ThrottleEndsWithItsCause) {
   EXPECT_EQ(results->failure_count, 0);
 }
 
+class BacklogOfSlowCommandsTest : public ReplicaLagTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(BacklogOfSlowCommandsTest, DoesNotBlockCheapCommands) {
+  apply_times.fill(10ms);
+  start_shard();
+  get_node(2).pause();
+  run_load(3s, 10ms);
+  get_node(2).resume();
+  run_load(4s, 10ms);
+  simulation.run_for(200ms);
+  // The backup with the backlog is then also the faster one.
+  if (GetParam()) get_node(1).crash();
+  results->failure_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    session.call(
+        kAppendMethod, as_bytes("cheap"), {.timeout = 500ms},
+        [results = results](const CallResult& result) { results->failure_count += result.is_ok() ? 0 : 1; });
+    simulation.run_for(1ms);
+  }
+  ASSERT_LT(count_commands(2), 700);
+  simulation.run_for(1s);
+  EXPECT_EQ(results->failure_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(OtherBackupCrashes, BacklogOfSlowCommandsTest, ::testing::Bool());
+
+TEST_F(ReplicaLagTest, SlowBackupThatIsCatchingUpDoesNotLimitARisingLoad) {
+  apply_times = {1ms, 1ms, 4ms};
+  start_shard();
+  get_node(2).pause();
+  run_load(2s, 4ms);
+  get_node(2).resume();
+  run_load(4s, 4ms);
+  run_load(2s, kHighLoadInterval);
+  EXPECT_EQ(results->failure_count, 0);
+}
+
 class SlowBackupTest : public ReplicaLagTest, public ::testing::WithParamInterface<std::size_t> {};
 
 TEST_P(SlowBackupTest, IsNotReadyAndNeitherSlowsTheShardNorTakesOver) {
@@ -92,6 +129,58 @@ TEST_P(SlowBackupTest, IsNotReadyAndNeitherSlowsTheShardNorTakesOver) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Indexes, SlowBackupTest, ::testing::Values(1, 2));
+
+/// A restarted replica needs 2 s to replay its log, and stalls have raised the others' election timeouts.
+class ReplayingReplicaTest : public ReplicaLagTest, public ::testing::WithParamInterface<int> {
+ protected:
+  void start_stalling_shard() {
+    options.replica.data_directory = "data";
+    apply_times.fill(1ms);
+    start_shard();
+    run_load(2500ms, kHighLoadInterval);
+    for (int count = 0; count < 4; ++count) {
+      get_node(0).pause();
+      simulation.run_for(GetParam() * 1ms);
+      get_node(0).resume();
+      simulation.run_for(201ms);
+    }
+    ASSERT_GT(get_replica(1).get_status().election_timeout_ms, 100);
+  }
+};
+
+TEST_P(ReplayingReplicaTest, BackupLeavesTheTakeoverToTheOther) {
+  start_stalling_shard();
+  get_node(2).restart();
+  run_load(300ms, 10ms);
+  get_node(0).crash();
+  run_load(1s, 10ms);
+  EXPECT_EQ(wait_for_primary(), 1);
+  EXPECT_LT(get_longest_gap_ms(), 600);
+}
+
+TEST_P(ReplayingReplicaTest, FormerPrimaryLeavesTheTakeoverToABackup) {
+  start_stalling_shard();
+  get_node(0).restart();
+  run_load(1s, 10ms);
+  EXPECT_NE(wait_for_primary(), 0);
+  EXPECT_LT(get_longest_gap_ms(), 600);
+}
+
+INSTANTIATE_TEST_SUITE_P(StallMilliseconds, ReplayingReplicaTest, ::testing::Values(22, 23, 30));
+
+TEST_F(ReplicaLagTest, SourceOfASnapshotGetsNoHandover) {
+  start_shard();
+  for (int count = 1; count <= 8; ++count)
+    ASSERT_EQ(append_item("store" + std::string(1 << 20, 'x')), std::to_string(count));
+  get_node(2).set_ingress_rate(100e6);
+  get_node(2).restart();
+  simulation.run_for(200ms);
+  ASSERT_GT(get_replica(1).get_statistics().snapshot_bytes_written, 0);
+  get_replica(0).start_drain();
+  simulation.run_for(100ms);
+  EXPECT_TRUE(get_replica(0).get_status().is_serving);
+  EXPECT_TRUE(simulation.run_until([&] { return get_replica(0).can_be_spared(); }));
+}
 
 TEST_F(ReplicaLagTest, HandoverAfterARebuildAtHighLoadIsShort) {
   start_slow_rebuild();
