@@ -7,7 +7,8 @@
 That protects a saturated primary, but a dead port looked the same.
 
 **Fix.** The reports that the primary fetches each second also have that count, and do not pass its main port. It hands over once they have shown cut-off clients for 1.5 s, in which no call, opening or observation has arrived.
-A saturated primary receives those late, but it receives them. The wire is unchanged, so a backup of 0.2.0 can be the successor.
+A saturated primary receives those late, but it receives them. That guess was wrong for ordinary handlers of 20 ms at twice the capacity, which delayed the observations by seconds in virtual time.
+So a slow handler that finishes counts as progress too. The wire is unchanged, so a backup of 0.2.0 can be the successor.
 
 A finite handler may block each new primary in turn. So this counts as a handover for slowness, after which the limit is 10 s for a minute.
 
@@ -22,4 +23,4 @@ A finite handler may block each new primary in turn. So this counts as a handove
 
 **What remains.** A backup's silent main port does not affect the shard's health.
 
-**Tests.** `PrimaryChoiceTest.PrimaryWhoseMainPortIsBlockedHandsOver`, the three after it, and `BlockedBackupTest`.
+**Tests.** `PrimaryChoiceTest.PrimaryWhoseMainPortIsBlockedHandsOver`, the four after it, and `BlockedBackupTest`.

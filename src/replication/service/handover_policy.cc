@@ -79,12 +79,15 @@ const HandoverPolicy::ReceivedObservation* HandoverPolicy::select_successor(
   return best != observations.end() && best->second.observation.cut_off_count > 0 ? &best->second : nullptr;
 }
 
-// A saturated primary still receives calls, openings or observations.
+// A saturated primary still receives operations, openings or observations, or finishes the slow handlers that
+// delay them.
 void HandoverPolicy::check_main_port(TimePoint now, std::uint64_t open_count) {
   const ReceivedObservation* const best = select_successor(reports_);
   if (best == nullptr) return silence_.reset();
-  if (!silence_ || silence_->start_open_count != open_count || serving_.get_active_connection_count() > 0) {
-    silence_ = {now, open_count};
+  const std::uint64_t progress_count = open_count + server_.get_statistics().slow_handlers;
+  if (!silence_ || silence_->start_progress_count != progress_count ||
+      serving_.get_active_connection_count() > 0) {
+    silence_ = {now, progress_count};
     return serving_.restart_active_connection_count();
   }
   const Duration duration = now - silence_->start_time;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "crpc/server.h"
 #include "replication/service/primary_observer.h"
 #include "replication/service/serving_state.h"
 
@@ -15,9 +16,9 @@ namespace crpc::replication::detail {
 class HandoverPolicy {
  public:
   /// The references outlive this object.
-  HandoverPolicy(Consensus& consensus, ServingState& serving,
+  HandoverPolicy(Consensus& consensus, ServingState& serving, const Server& server,
                  std::function<void(const std::string&)> log_warning)
-      : consensus_(consensus), serving_(serving), log_warning_(std::move(log_warning)) {}
+      : consensus_(consensus), serving_(serving), server_(server), log_warning_(std::move(log_warning)) {}
 
   void record_observation(const PrimaryObservation& observation, TimePoint now);
   /// For the PeerReport of `backup`, which does not pass this replica's main port.
@@ -41,7 +42,8 @@ class HandoverPolicy {
   /// An interval in which a backup had cut-off clients, and nothing has arrived on the main port.
   struct SilentInterval {
     TimePoint start_time;
-    std::uint64_t start_open_count = 0;
+    /// Openings and slow handlers that had finished by then.
+    std::uint64_t start_progress_count = 0;
   };
   struct WorkSample {
     TimePoint time;
@@ -60,6 +62,7 @@ class HandoverPolicy {
 
   Consensus& consensus_;
   ServingState& serving_;
+  const Server& server_;
   const std::function<void(const std::string&)> log_warning_;
   Epoch epoch_ = 0;
   TimePoint epoch_start_time_;

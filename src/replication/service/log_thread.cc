@@ -79,7 +79,7 @@ LogThread::LogThread(StateMachine& state_machine, const MethodRegistry& methods,
       releases_(consensus_->get_status().self.id, methods, compute_release_id(state_machine)),
       observer_(assignment.address, *consensus_, peers_, options.election_timeout, endpoint_,
                 [this] { return shard_map_.count_cut_off_clients(); }),
-      handover_policy_(*consensus_, serving_, make_warning_callback()),
+      handover_policy_(*consensus_, serving_, host.get_server(), make_warning_callback()),
       monitor_(
           assignment.address, *consensus_, checksums_, expiry_,
           [this](const Address& peer, const PeerReport& report) { handle_peer_report(peer, report); }, peers_,

@@ -64,7 +64,7 @@ TEST_F(PrimaryChoiceTest, PrimaryThatNoClientReachesHandsOverWithinTheDefaultTim
   EXPECT_EQ(count_failures(), 0U);
 }
 
-// See journal/bugs/silent-main-port-never-hands-over.md for these six.
+// See journal/bugs/silent-main-port-never-hands-over.md for these seven.
 TEST_F(PrimaryChoiceTest, PrimaryWhoseMainPortIsBlockedHandsOver) {
   start_two_clients(200);
   block_main_port(0);
@@ -102,6 +102,31 @@ TEST_F(PrimaryChoiceTest, LongHandlerThatFollowsThePrimaryCausesOneHandover) {
   block_main_port(wait_for_primary());
   simulation.run_for(12s);
   EXPECT_GT(measure_goodput(1s), 150);
+}
+
+TEST_F(PrimaryChoiceTest, PrimaryThatOnlyFinishesSlowHandlersStays) {
+  constexpr MethodId kSlowMethod = 3;
+  configure_replica = [this](ListReplica& application) {
+    application.replica.get_server().register_method(kSlowMethod, [this](ServerCall call) {
+      get_node(0).consume_cpu_time(20ms, 0);
+      call.respond(ByteView());
+    });
+  };
+  start_shard();
+  start_commands(simulation.add_client(), 100);
+  simulation.run_for(1s);
+  // As a socket that one client's calls have filled.
+  simulation.set_send_filter([this](const crpc::testing::Datagram& datagram) {
+    const bool is_dropped =
+        datagram.destination == get_node(0).get_address() && datagram.source != client->get_address();
+    return is_dropped ? crpc::testing::Verdict::kDrop : crpc::testing::Verdict::kForward;
+  });
+  const Session plain_session = open_plain_session(0);
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_EQ(call_method(plain_session, kSlowMethod), "");
+    simulation.run_for(20ms);
+  }
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
 }
 
 class BlockedBackupTest : public PrimaryChoiceTest, public ::testing::WithParamInterface<std::size_t> {};
