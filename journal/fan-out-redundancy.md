@@ -140,6 +140,8 @@ Cells are the median (worst) of three runs. The new rule was a prototype, which 
 
 The slow link is a token bucket, which saves its idle time for the next burst. Every copy therefore takes time from a first transmission, which probably explains its earlier result.
 
+The final rule met the promise in 65 of the 66 pairs of `bench/run loss/fan-out loss/fan-out-batches --seconds 1`. With whole batches lost, 32 servers at 2 ms keep 92% (worst 90%), the slow link 94% (85%) and worker pools 88% (86%).
+
 **What did not help,** in the hard cells:
 
 | Variant | Result |
@@ -159,4 +161,5 @@ The slow link is a token bucket, which saves its idle time for the next burst. E
   No schedule of copies and retransmissions can keep the promise for 256.
 - **The same with busy processors and lost GSO batches** (`KnownIssue.WideFanOutLoopKeepsItsRateWhenWholeBatchesAreLost`). Not built: the server answers twice at once, and does not answer a copy of an answered request.
   That needs a flag on the wire, and would keep an estimated 79 to 84%.
+- On real sockets with whole batches lost, 16 shards at 500 us kept 79, 81 and 86%. Under half of their requests get a copy, but a prototype that allowed more gained nothing. The cause was not traced.
 - Deferred handlers at 1 Gbit/s and 200 us keep 80%, with no margin, because both copies of a late answer leave together.

@@ -21,7 +21,7 @@ Such clients cannot share a datagram among calls, so the server's capacity is be
 
 **Test.** `OverloadScenario.QueueThatHasEndedDoesNotDelayProbesBeyondTheTimeout`.
 
-## Open: short overloads at 90% load
+## Fixed: short overloads at 90% load
 
 After a warm-up of 1.5 s, a queue that arises by chance still becomes an overload of up to 75 ms. In 200 ms of three seeds, 0 to 3.7% of the calls failed with a timeout of 2 ms
 (0 to 4.1% before the fix), and 0 to 9.3% with 20 ms (0 to 7.2% before). None failed with 100 ms, or with 3 ms at 80% load. Probes probably lengthen that queue, as below; this was not isolated.
@@ -30,8 +30,8 @@ A lost HELLO also fails a first call with such a timeout, because it is repeated
 **Failed attempts** in the server, on the test's seed, where 3.7% fail. Refusing no call for overload failed 13.1%, and sparing sparse connections 13.0%. Refusing without a retry time failed 3.8%.
 So the refusals shorten the overload and do not cause it.
 
-**What remains** is 9 failures in 127,000 calls of 12 seeds. Of six traced ones, two had waited 0.75 ms for the batch delay, so their first probe, 1 ms later, came too late. The others lost a datagram,
-and their copy was lost too or met a queue of 0.9 ms. Counting the probe's time from the submission would save the first kind, a third; the test needs a quarter of today's rate to pass on most seeds. Nothing was changed.
+**What remained** was 9 failures in 127,000 calls of 12 seeds. Of six traced ones, two had waited 0.75 ms for the batch delay, so their first probe, 1 ms later, came too late. The others lost a datagram,
+and their copy was lost too or met a queue of 0.9 ms. Counting the probe's time from the submission would save the first kind, a third; the test needs a quarter of today's rate to pass on most seeds.
 
 **Earlier or more copies fail too.** Failed calls per 10,000 on seeds 1 to 4, against a limit of 1:
 
@@ -45,7 +45,18 @@ and their copy was lost too or met a queue of 0.9 ms. Counting the probe's time 
 
 The queues that matter here are below the 4 ms from which an [answer counts as late](../late-answers.md).
 
-**Test.** `KnownIssue.TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity`.
+**Fix.** The first probe leaves after half of what the batch delay has left of the timeout. Only the calls that have waited probe earlier, so a chance queue draws few more probes. Failed calls per 10,000, in 600 ms of each seed:
+
+| Variant | Seeds | Mean | Worst | Seeds above 1 |
+|---|---|---|---|---|
+| Before | 72 | 0.53 | 1.9 | 5 |
+| **Chosen:** half of the wait is subtracted, up to half of the batch delay | 72 | 0.20 | 0.9 | 0 |
+| All of the wait is subtracted | 72 | 0.20 | 0.9 | 0 |
+| Each request has a copy in its GSO batch | 12 | 10 | 80 | 2 |
+
+The copies raise the load of a server that is already at 90%. The chosen variant was not run on real processes. A call that loses two datagrams can still miss such a timeout.
+
+**Test.** `OverloadScenario.TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity`.
 
 ## Partly fixed: 100,000 connections
 

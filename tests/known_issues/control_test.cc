@@ -19,21 +19,6 @@ TEST(KnownIssue, ThousandSendersOnASlowLinkTimeNoCallOut) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0), "count_failures");
 }
 
-// At 90% load, a queue that arises by chance becomes an overload.
-TEST(KnownIssue, TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity) {
-  const auto compute_failure_fraction = [](Duration timeout) {
-    Scenario scenario = make_cpu_load_scenario({.peer_count = 2000, .timeout = timeout, .load_factor = 0.9});
-    scenario.warmup = 1500ms;
-    scenario.duration = 200ms;
-    return compute_mean_failure_fraction(scenario, 1);
-  };
-  ASSERT_LE(compute_failure_fraction(100ms), kMaxFailureFraction);
-  const double failure_fraction = compute_failure_fraction(2ms);
-  ASSERT_LT(failure_fraction, 0.5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(failure_fraction, kMaxFailureFraction) << "calls fail below capacity",
-                          "calls fail below capacity");
-}
-
 // As Incast.RepeatedWavesDoNotSlowDown, with more loss, so that every seed has consecutive losses.
 TEST(KnownIssue, ConsecutiveLossesDoNotDelayTheEndOfAWave) {
   constexpr Duration kWireTime = Duration(300 * 2 * 1212 * 8);

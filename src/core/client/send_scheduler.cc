@@ -203,6 +203,7 @@ void SendScheduler::send_small_batch(bool is_validated, Duration lateness, TimeP
     const Call& call = exchange_.get_requests().find_oldest_unsent_call();
     timeout = call.deadline - call.submit_time;
     builder.record_call_timeout(timeout);
+    recovery_.record_batch_wait(now - call.submit_time);
   }
   builder.set_paced_time(std::max(get_batch_end_time(), get_small_pacer().get_departure_time()));
   exchange_.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0);

@@ -43,10 +43,12 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
   probe_time_ =
       now + std::max(get_first_probe_interval() + get_batch_delay(TrafficClass::kSmall) / kProbeMarginDivisor,
                      std::min(gap, max_probe_timeout_));
-  if (has_short_timeout()) [[unlikely]]
-    probe_time_ =
-        std::max(probe_time_,
-                 now + std::min(2 * get_max_wait(), kMaxQueueRatio * get_batch_delay(TrafficClass::kSmall)));
+  if (!has_short_timeout()) [[likely]]
+    return;
+  // The probe leaves after half of what the batch delay has left of the timeout.
+  const Duration batch_delay = get_batch_delay(TrafficClass::kSmall);
+  const Duration interval = 2 * get_max_wait() - std::min(batch_wait_, batch_delay) / 2;
+  probe_time_ = std::max(probe_time_, now + std::min(interval, kMaxQueueRatio * batch_delay));
 }
 
 // A chance queue of a busy server takes a noticeable part of such a timeout. If each waiting call sent a

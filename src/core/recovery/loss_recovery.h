@@ -130,6 +130,8 @@ class LossRecovery {
   void record_call_timeout(TrafficClass traffic_class, Duration timeout) {
     max_waits_[static_cast<std::size_t>(traffic_class)] = timeout / 4;
   }
+  /// The oldest call of the next small batch has waited for `duration` since its submission.
+  void record_batch_wait(Duration duration) { batch_wait_ = duration; }
   /// Returns a quarter of the shortest such timeout.
   Duration get_max_wait() const { return std::ranges::min(max_waits_); }
   /// Returns the number of the server's clients, as it last stated it.
@@ -223,6 +225,7 @@ class LossRecovery {
   Duration reorder_window_{};
   /// By TrafficClass.
   std::array<Duration, 2> max_waits_{Duration::max(), Duration::max()};
+  Duration batch_wait_{};
   TimePoint acked_send_time_;
   TimePoint timer_start_time_;
   TimePoint probe_time_ = TimePoint::max();

@@ -58,6 +58,16 @@ TEST(OverloadScenario, QueueThatHasEndedDoesNotDelayProbesBeyondTheTimeout) {
   EXPECT_LE(compute_mean_failure_fraction(scenario, 2), kMaxFailureFraction);
 }
 
+// A call that has waited for the batch delay and loses a datagram must still have time for a probe.
+TEST(OverloadScenario, TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity) {
+  for (const Duration timeout : {100ms, 2ms}) {
+    Scenario scenario = make_cpu_load_scenario({.peer_count = 2000, .timeout = timeout, .load_factor = 0.9});
+    scenario.warmup = 1500ms;
+    scenario.duration = 200ms;
+    EXPECT_LE(compute_mean_failure_fraction(scenario, 1), kMaxFailureFraction) << timeout.count() << " ns";
+  }
+}
+
 // Among so many clients, the one with the short timeout uses more than an equal share.
 TEST(OverloadScenario, BurstsOfManyClientsFailNoCallWithAShortTimeout) {
   Scenario scenario = make_empty_scenario();
