@@ -31,6 +31,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Clients that watched for a takeover overloaded shards that were only slow](watches-overload-slow-shards.md)
 - [A backup behind a slow path stayed behind, and two of them stopped their shard](entries-time-out-on-a-slow-path.md)
 - [The reconnections of a takeover keep slow replicas overloaded](reconnections-collapse-a-shard.md)
+- [Failed lookups took sessions off working servers](failed-lookups-change-sessions.md)
 - [A silent connection without calls hid a takeover](silent-connection-hides-takeover.md)
 - [A client without a connection never asked for the new primary](unconnected-client-never-watches.md)
 - [Clients that waited for a shard saturated its slow replicas](waiting-clients-saturate-slow-replicas.md)

@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <fmt/format.h>
+#include <netdb.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <deque>
+#include <map>
 #include <utility>
 
 #include "core/path/name_state.h"
@@ -40,11 +42,41 @@ void prevent_module_unloading() {
   if (dladdr(&kModuleMarker, &module) != 0) dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
 }
 
+/// True if DNS states that the host of `name`, which is "HOST:PORT", has no address of that IP version.
+bool lacks_ip_version(const std::string& name, bool is_ipv4) {
+  const addrinfo hints{.ai_family = is_ipv4 ? AF_INET : AF_INET6, .ai_socktype = SOCK_DGRAM};
+  addrinfo* results = nullptr;
+  const int code = getaddrinfo(name.substr(0, name.rfind(':')).c_str(), nullptr, &hints, &results);
+  if (code == 0) freeaddrinfo(results);
+  return code == EAI_NONAME || code == EAI_NODATA || code == EAI_ADDRFAMILY;
+}
+
+/// getaddrinfo succeeds if the query for either IP version does. The addresses of the other one stay, unless
+/// DNS confirms that they are gone.
+void keep_unanswered_addresses(const std::string& name, const std::vector<Address>& previous,
+                               std::vector<Address>& addresses) {
+  if (addresses.empty()) return;
+  const bool is_ipv4 = !addresses.front().is_ipv4();
+  const auto has_version = [is_ipv4](const Address& address) { return address.is_ipv4() == is_ipv4; };
+  if (std::ranges::any_of(addresses, has_version) || std::ranges::none_of(previous, has_version) ||
+      lacks_ip_version(name, is_ipv4))
+    return;
+  std::ranges::copy_if(
+      previous, std::inserter(addresses, has_version(previous.front()) ? addresses.begin() : addresses.end()),
+      has_version);
+}
+
 /// Runs the lookups of one ServerName. A thread that takes a lookup starts the next thread, so the caller
 /// does not pay for one per entry, and a blocked lookup delays no other.
 class SystemResolver final : public detail::Resolver, public std::enable_shared_from_this<SystemResolver> {
  public:
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+
+  /// Returns the previous result for `name`. An empty one changes nothing.
+  std::vector<Address> exchange_result(const std::string& name, const std::vector<Address>& addresses) {
+    const Lock lock(detail::NameState::get_mutex());
+    return addresses.empty() ? results_[name] : std::exchange(results_[name], addresses);
+  }
 
   void start_lookup(const std::string& name, const Callback& callback) override {
     Lock lock(detail::NameState::get_mutex());
@@ -102,16 +134,20 @@ class SystemResolver final : public detail::Resolver, public std::enable_shared_
   }
 
   /// Returns no address if the lookup fails.
-  static std::vector<Address> run_lookup(const std::string& name) {
+  std::vector<Address> run_lookup(const std::string& name) {
     try {
-      return Address::resolve_all(name);
+      std::vector<Address> addresses = Address::resolve_all(name);
+      keep_unanswered_addresses(name, exchange_result(name, {}), addresses);
+      exchange_result(name, addresses);
+      return addresses;
     } catch (const std::exception&) {
       return {};
     }
   }
 
-  /// The mutex of NameState guards it, because `fork` holds that mutex.
+  /// The mutex of NameState guards these, because `fork` holds that mutex.
   State state_;
+  std::map<std::string, std::vector<Address>> results_;
 };
 
 void check_not_empty(const std::vector<Address>& addresses) {
@@ -164,6 +200,7 @@ ServerName ServerName::resolve(std::string_view text) {
     }
     const bool is_host_name = !detail::is_ip_literal(entry_text);
     has_host_name |= is_host_name;
+    if (is_host_name) resolver->exchange_result(entry_text, addresses);
     entries.push_back(std::make_shared<detail::NameState>(entry_text, std::move(addresses),
                                                           is_host_name ? resolver : nullptr));
   }

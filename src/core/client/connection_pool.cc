@@ -21,12 +21,12 @@ constexpr std::size_t kMaxConnectionsPerPoll = 4;
 constexpr Duration kKeyOfferSpread = std::chrono::milliseconds(250);
 constexpr Duration kMaxKeyOfferInterval = std::chrono::microseconds(500);
 
-/// True if `server` has a lookup of its own, which lacks the address that `routes` uses.
+/// True if `server` has a successful lookup of its own, which lacks the address that `routes` uses.
 bool contradicts_route(const ServerName& server, const RouteSelector& routes) {
   if (!routes.has_host_name() || NameState::find_state(server) == NameState::find_state(routes.get_name()))
     return false;
   const std::vector<Address> addresses = server.get_addresses();
-  return std::find(addresses.begin(), addresses.end(), routes.get_route().address) == addresses.end();
+  return !addresses.empty() && std::ranges::count(addresses, routes.get_route().address) == 0;
 }
 
 /// Requires that `peers` holds `peer`.

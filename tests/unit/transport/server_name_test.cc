@@ -10,12 +10,18 @@
 #include <thread>
 
 #include "core/path/name_state.h"
+#include "crpc/builtin_methods.h"
+#include "crpc/endpoint.h"
+#include "crpc/server.h"
 
 namespace {
 
 constinit std::atomic<const char*> moving_host_ip{"127.0.0.1"};
 constinit std::atomic<bool> is_slow_host_blocked{false};
 constinit std::atomic<int> slow_lookup_count{0};
+
+constinit std::atomic<const char*> dual_host_ip{nullptr};
+constinit std::atomic<int> ipv4_error_code{0};
 
 }  // namespace
 
@@ -28,6 +34,11 @@ extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo
     is_slow_host_blocked.wait(true);
     host = "127.0.0.9";
   }
+  if (name == "dual.invalid") {
+    if (hints->ai_family == AF_INET) return ipv4_error_code;
+    host = dual_host_ip;
+  }
+  if (host == nullptr && !name.empty()) return EAI_AGAIN;
   return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints,
                                                                                    result);
 }
@@ -35,24 +46,55 @@ extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo
 namespace crpc {
 namespace {
 
-TEST(ServerNameLookupTest, BlockedLookupDelaysNoOtherEntry) {
+void expect_refresh(const ServerName& name, const std::string& expected_text) {
   using namespace std::chrono_literals;
+  const std::vector<Address> expected = ServerName::resolve(expected_text).get_addresses();
+  for (const auto deadline = std::chrono::steady_clock::now() + 30s;
+       name.get_addresses() != expected && std::chrono::steady_clock::now() < deadline;) {
+    name.start_refresh();
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(name.get_addresses(), expected);
+}
+
+TEST(ServerNameLookupTest, BlockedLookupDelaysNoOtherEntry) {
   moving_host_ip = "127.0.0.1";
   const ServerName name = ServerName::resolve("slow.invalid:7400,moving.invalid:7400,127.0.0.8:7400");
   is_slow_host_blocked = true;
   for (const char* ip : {"127.0.0.2", "127.0.0.3"}) {
     moving_host_ip = ip;
-    const std::vector<Address> expected =
-        ServerName::resolve(std::string("127.0.0.9:7400,") + ip + ":7400,127.0.0.8:7400").get_addresses();
-    for (const auto deadline = std::chrono::steady_clock::now() + 30s;
-         name.get_addresses() != expected && std::chrono::steady_clock::now() < deadline;) {
-      name.start_refresh();
-      std::this_thread::sleep_for(1ms);
-    }
-    EXPECT_EQ(name.get_addresses(), expected);
+    expect_refresh(name, std::string("127.0.0.9:7400,") + ip + ":7400,127.0.0.8:7400");
   }
   is_slow_host_blocked = false;
   is_slow_host_blocked.notify_all();
+}
+
+// See journal/bugs/failed-lookups-change-sessions.md.
+TEST(ServerNameLookupTest, FailedQueryForOneIpVersionKeepsItsAddresses) {
+  dual_host_ip = "127.0.0.1";
+  const ServerName name = ServerName::resolve("dual.invalid:7400");
+  ipv4_error_code = EAI_AGAIN;
+  dual_host_ip = "::1";
+  expect_refresh(name, "127.0.0.1:7400,[::1]:7400");
+  ipv4_error_code = EAI_NODATA;
+  expect_refresh(name, "[::1]:7400");
+}
+
+TEST(ServerNameLookupTest, SessionWithAFailedLookupSharesTheConnectionToItsName) {
+  Server server({.listen = "127.0.0.1:0",
+                 .thread_count = 1,
+                 .credentials = Credentials::make_insecure(),
+                 .service_name = "test"});
+  server.start();
+  const std::string text = "moving.invalid:" + std::to_string(server.get_local_address().port);
+  Endpoint endpoint({.credentials = Credentials::make_insecure()});
+  moving_host_ip = "127.0.0.1";
+  const Session first_session = endpoint.open_session(text, {.service_name = "test"});
+  ASSERT_EQ(first_session.call_blocking(kPingMethod, ByteView{}, {std::chrono::seconds(30)}).status,
+            Status::kOk);
+  moving_host_ip = nullptr;
+  const Session session = endpoint.open_session(text, {.service_name = "test"});
+  EXPECT_EQ(session.call_blocking(kPingMethod, ByteView{}, {std::chrono::seconds(30)}).status, Status::kOk);
 }
 
 TEST(ServerNameLookupTest, LongListUsesFewThreadsAndNotifiesOnce) {
