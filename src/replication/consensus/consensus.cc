@@ -429,6 +429,9 @@ class Consensus::Implementation {
 
   void measure_lag() {
     if (!process_.primary_address && !process_.lag.has_progress()) return;
+    if (std::exchange(lag_heard_time_, process_.primary_heard_time) != process_.primary_heard_time ||
+        primary_)
+      process_.lag.record_silence(poll_time_ - std::exchange(contact_time_, poll_time_), process_.now);
     const ReplicatedLog& log = process_.log;
     process_.lag.update(
         {.commit_index = std::max(log.get_commit_index(), log_receiver_.get_primary_commit_index()),
@@ -537,6 +540,9 @@ class Consensus::Implementation {
   std::string failure_;
 
   TimePoint poll_time_;
+  /// The last poll at which this process was the primary or had heard it, and its `primary_heard_time`.
+  TimePoint contact_time_ = poll_time_;
+  RunTime lag_heard_time_{};
   RunTime next_tick_time_{};
   RunTime next_contact_time_{};
   /// The last cluster whose shard count was saved.

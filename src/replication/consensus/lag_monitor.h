@@ -62,12 +62,19 @@ class LagMonitor {
   bool is_lagging() const { return is_storage_lagging() || is_apply_lagging(); }
 
   void update(const Progress& progress, Duration now);
+  /// The process hears its primary after `silence`, which includes its own pauses. After a long one, the
+  /// commits that it learns of are older than their samples.
+  void record_silence(Duration silence, Duration now) {
+    if (silence > kMaxLagTimeouts * election_timeout_) return_time_ = now;
+  }
 
  private:
   Duration election_timeout_;
   /// The entries up to this one were committed at an unknown time before the first update.
   std::optional<LogIndex> initial_index_;
   Duration update_time_{};
+  /// The end of the last long silence.
+  std::optional<Duration> return_time_;
   LagTimer receive_timer_;
   LagTimer storage_timer_;
   LagTimer apply_timer_;

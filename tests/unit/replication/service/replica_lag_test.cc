@@ -99,6 +99,18 @@ TEST_P(BacklogOfSlowCommandsTest, DoesNotBlockCheapCommands) {
 
 INSTANTIATE_TEST_SUITE_P(OtherBackupCrashes, BacklogOfSlowCommandsTest, ::testing::Bool());
 
+TEST_F(ReplicaLagTest, BackupThatResumesWithABacklogIsNotReady) {
+  apply_times.fill(1ms);
+  start_shard();
+  get_node(2).pause();
+  run_load(2s, kHighLoadInterval);
+  get_node(2).resume();
+  run_load(300ms, kHighLoadInterval);
+  ASSERT_LT(count_commands(2), 400);
+  EXPECT_THAT(get_replica(2).get_status().reason, HasSubstr("it has applied the log only up to"));
+  EXPECT_FALSE(get_replica(2).is_ready());
+}
+
 TEST_F(ReplicaLagTest, SlowBackupThatIsCatchingUpDoesNotLimitARisingLoad) {
   apply_times = {1ms, 1ms, 4ms};
   start_shard();
