@@ -116,11 +116,12 @@ Copies are not free: the client reads their answers while it sends the next burs
 | Joined copies on any long path, if the queue does not grow during the burst | 128 of 32 B, 2 ms | 82 | 91 |
 | That growth replaces the mean network lag, which included jitter | jitter of 50 us, 100 us | 80 | 94 |
 | No joined copies for 64 bursts after such growth | 1 Gbit/s, 200 us | 85 | 88 |
-| An early copy that is late waits until its request is overdue | 128, whole batches lost, 300 us | 83 | 87 |
+| An early copy that is late waits until its request is overdue | 128, whole batches lost, 300 us | 84 | 87 |
 
-The last row compares a required gain of 0.25 round trips with 0.4. Over the grid, the mean rose from 89.1 to 90.5%, and 8 cells remain below 80%.
+The second and third rows include the first change. The last compares a required gain of 0.25 round trips with 0.5; the rule has 0.4. Over the grid, the mean rose from 89.1 to 90.5%, and 8 cells remain below 80%.
 
-**Cost.** One server at 1 Gbit/s and 50 us keeps 86% instead of 96%; the cause was not traced. Deferred calls at 1 Gbit/s and 100 us keep 85% instead of 87%. After a path stops dropping whole batches, up to 512 bursts use second batches.
+**Cost.** One server at 1 Gbit/s and 50 us keeps 86% instead of 96%, because the second of its burst's two batches now gets an early copy. Comparing a batch's duration with the base round trip instead of the smoothed one restores 96%,
+but was not kept, because it was not measured on real sockets, whose base round trip is far below the usual one. Deferred calls at 1 Gbit/s and 100 us keep 85% instead of 87%. After a path stops dropping whole batches, up to 512 bursts use second batches.
 
 **Real sockets,** on the same machine. One process alternated between the rules and a loss-free phase every 60 to 200 ms, which removes the variation between processes. nftables dropped whole batches.
 Cells are the median (worst) of three runs. The new rule was a prototype, which also copied an early copy's request again when it was overdue.
@@ -151,7 +152,7 @@ The final rule met the promise in 65 of the 66 pairs of `bench/run loss/fan-out 
 | Pacing the copies by the link's queue | At most 1 point |
 | A second copy when the first is overdue | None: the PTO follows soon |
 | No overdue copy for the start of a long burst | Up to 8 points worse |
-| No reads during a burst's first round trip, so that the answers to the previous copies wait for idle time | 3 to 5 points better with 32 calls, but at most 2 in the cells below 80%. It would also delay all other calls of the endpoint |
+| No reads during a burst's first round trip, so that the answers to the previous copies wait for idle time | Up to 6 points better with 32 calls, but at most 2 in the cells below 80%. It would also delay all other calls of the endpoint |
 | No joined copies at all | Simpler, but 83% instead of 94% for 32 calls at 200 us, and 72% instead of 91% for 128 at 500 us |
 | Later copies for deferred calls on a busy link | 1 point at 200 us, and 7 points worse at 2 ms |
 
