@@ -49,6 +49,9 @@ With 300 slow clients instead of 200, it showed for 8 of 12 healthy clients, and
 | The memory is full | 0 | 28 |
 | The healthy client was paused for 1.2 s | 1 | 29 |
 
+With real processes, the script passed three of three runs on a loaded host. On another, idle machine with 300 slow clients and a timeout of 60 s, 10 of 36 healthy clients got under 20 MB/s, against 36 of 36 before.
+Most were refused within the first 6 s of the load; that was not traced.
+
 **Failed attempts.** Exempting every connection without a rate let clients that had found no memory repeat an overload (`ClientsThatFoundNoMemoryDoNotRepeatTheOverload`). Counting only measured connections as slow starved the healthy client
 for the 5 s in which the others filled the memory. Keeping the eighth free at all times refused calls of a few clients that fit, and failed three tests.
 Keeping it only once a fast client had found the memory full starved that client for up to 7 s with real processes, because 300 equal shares finish nothing for a long time.
@@ -61,7 +64,7 @@ Keeping it only once a fast client had found the memory full starved that client
 
 ## Open: a server whose sends are slow
 
-On another machine, 300 slow clients with a timeout of 5 s held the healthy ones to 1 to 6 MB/s in two of three runs, before and after that fix. Those runs were not traced. Virtual time shows the same rates once a batch costs
+**On that other machine the script's load of 200 clients still starves the healthy ones:** 30 of 36 got under 20 MB/s, mostly 1 to 6, and 24 of 36 did before that fix. Those runs were not traced. Virtual time shows the same rates once a batch costs
 the server 35 us, even with 10 slow clients. Their link carries 22,000 datagrams per second, each in its own batch, which takes 80% of the thread. A trace shows two limits:
 
 - With 10 clients, the wait for the others' sends counts as a queue in the network, and the healthy flow's target is a tenth of the server's: 265 bytes.
