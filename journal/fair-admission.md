@@ -33,6 +33,7 @@ The queue was one FIFO, its length was a guess, and nothing in it could be refus
 | The age limit was 20 ms for all calls | At the start of an overload with timeouts of 20 ms, 867 calls ended as `unknown`, against 86 before | At most an eighth of the call's time: 123 to 144 |
 | The queue applied at every rate | On a contended host at 5M calls/s, each stall sent the calls through the queue, which cost the sockets more than they had to spare. Four of five runs failed 5 to 12% of the calls, against at most 1% before | `CallRateMeter` |
 | The commit latency could only double per wait | It decayed as fast between commands of 100 ms, so only one was in the log, and the backups applied it while the primary was idle. At 80% load a third of the calls failed. Found by a model, in simulation | It may also grow by the expected time of an entry. With the measured time instead, one cold burst left a window of hundreds of milliseconds |
+| A new primary's sockets had no estimate, and openings lowered it | The repeated commands of a takeover entered the log together, and none succeeded for 1.2 s. Found by the simulation of limits | They start with the speed of the backup, and count only operations |
 
 ## Results
 
@@ -43,20 +44,21 @@ Virtual time, one run of 3 s each, before and after. The last 2 s count, except 
 | Commands of 30 ms at 3 times the capacity | 1 | 0%, 99% | | 241, 0 |
 | Queries of 30 ms at 3 times | 8 | 21%, 99% | | 223, 4 |
 | Queries of 10 ms at 3 times, and cheap | 1 | 70%, 100% | 1,140, 4,984 | 1,415, 0 |
-| The same | 8 | 48%, 100% | 74, 4,564 | 3,618, 4 |
-| Commands of 10 ms at 3 times, and cheap | 1 | 38%, 100% | 618, 4,976 | 2,364, 0 |
-| The same at 10 times, from 500 connections | 4 | 19%, 98% | 12, 5,143 | 1,719, 102 |
-| Queries of 10 ms with a timeout of 10 s at 3 times, and cheap | 4 | 100%, 100% | 20, 4,970 | 2,001, 0 |
+| The same | 8 | 48%, 100% | 74, 4,767 | 3,618, 3 |
+| Commands of 10 ms at 3 times, and cheap | 1 | 38%, 100% | 618, 5,030 | 2,364, 0 |
+| The same at 10 times, from 500 connections | 4 | 19%, 69% | 12, 4,108 | 1,719, 1,137 |
+| Queries of 10 ms with a timeout of 10 s at 3 times, and cheap | 4 | 100%, 100% | 20, 4,978 | 2,001, 0 |
 | Commands of 20 us at twice the capacity, commits of 15 ms | 4 | 100%, 100% | | 0, 0 |
 
 ## Cost
 
-- The log thread reads the clock once per batch, and the cycle counter once per query.
+- The log thread reads the clock once per batch, and the cycle counter once per query. On 32 cores, in four alternating runs of a version without `CallRateMeter`, a saturated shard made 11.3 to 13.5M calls/s, against 12.1 to 13.6M before. The p99 at 5M calls/s was not measured again with `CallRateMeter`.
 - A waiting call costs two allocations and a second copy of its input.
 - Long operations below the capacity raise the tail, because calls leave the queue in steps. With commands of 30 ms at 70%, the p99 went from 164 to 256 ms. Beside commands of 10 ms at 56%, that of cheap calls went from 51 to 72 ms.
 
 ## Limits
 
-- A first burst of slow *commands* after cheap ones enters the log whole if it arrives within about 25 ms. Nothing shows their cost before the first is applied.
-- Each socket may have one operation in the log, so a cheap call can wait for one slow operation per socket, more than once. With eight threads and queries of 10 ms, its median was 330 ms; with one thread, 15 ms.
+- A first burst of slow *commands* after cheap ones enters the log whole if it arrives within the window plus 20 ms. Nothing shows their cost before the first is applied. That is the loss in the row of 500 connections: the shard stalls once, for 1.2 s.
+- Each socket may have one operation in the log, so a cheap call can wait for one slow operation per socket, more than once. With eight threads and queries of 10 ms, its median was 350 ms; with one thread, 15 ms.
+- Commands of 100 ms at three times the capacity, beside cheap calls, reach only 65% of it with a timeout of 1 s, and a quarter of the cheap calls end as `unknown`.
 - Sessions that share a connection share its turn.

@@ -238,6 +238,16 @@ the timeout to send, and 9% of the calls still end as `unknown`. I had also expe
 `CallsWithShortTimeoutsAreRefusedBeforeTheyEnterTheLog` is the expected failure for that row. It was written after [the server's threads began to send entries](large-commands.md), and has 1.7% `unknown` in 1 s, or 1.2% in 3 s.
 The difference from 9% was not traced. On 20 seeds, commit f9c9dc78 has 0.8 to 2.2%, with a median of 1.4%, and commit ff55acd92 has 1.1 to 1.9%, with a median of 1.9%.
 
+[Fair admission](fair-admission.md) did not help, because it follows the time of operations, and these take none. On 12 seeds, 0.7 to 1.9% of the calls are still `unknown`. The admitted ones take up to 16 to 20 ms. Further attempts, on the same seeds:
+
+| Attempt | Calls `unknown` | Remark |
+|---|---|---|
+| The estimate is at least 0.4, 0.5, 0.7 or all of the oldest entry's age | 0.7 to 2.6%, 0.5 to 2.6%, 0.4 to 8.8%, 0.6 to 10% | The last two lose up to 30% of the goodput |
+| A longer queue raises the estimate, up to four times | 0.7 to 2.9% | |
+| Only the first 96, 64 or 32 KiB do not count; the last with an estimate that can double | 0.5 to 1.1%, 0.3 to 2.3%, 0.2 to 1.5% | With 64 KiB, one seed of `SendOverloadTest` fails |
+
+None meets the target on every seed, so none was kept. The cause of the worst seeds was not traced.
+
 The takeover of the benchmark above was probably a handover: the primary's commits were slow for 2 s. A primary cannot tell an overload from a bad link of its own, so that first handover stays. Its heartbeats now state the
 reason, and a successor that is slow too stays for 1,200 election timeouts, as long as its entries progress. Before, the role would have moved every 2 s.
 

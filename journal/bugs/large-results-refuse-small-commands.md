@@ -10,6 +10,7 @@ idle at a takeover, the refusals last until their records expire. Version 0.2.0 
 | Attempt | Outcome |
 |---|---|
 | Reject only the methods that have returned large results | [Done](exited-old-clients-block-all-commands.md). Other methods keep working. The script uses one method: 106 of 360 calls failed. |
+| Let every method use the reserve up to the hard limit | Built. The test passes with 32 and 36 crashed clients. With 37 the records are full, and the shard refuses the commands of every method, which is [the earlier bug](exited-old-clients-block-all-commands.md). Not kept. |
 | Admit connections whose earlier results were small | Not built: all clients of the script start with a small result, and a new client has no history. |
 | Raise the limit | Not built: it only changes the number of clients, and breaks the promised 256 MiB. |
 | Run the command, and store no large result | Not built: a takeover would lose the response of an executed command, and the results of one entry would be unbounded again. |
