@@ -10,4 +10,7 @@
 
 **Cost.** A client that connects to many slow shards with short timeouts sends their watches earlier.
 
-**Tests.** `UnconnectedClientTest`.
+**The same cause** kept a client with a timeout of 8 ms from ever repeating a refused opening: no call was queued at any tick. A model tester found that with `short-timeouts-never-reopen-connection`, also in version 0.2.0.
+The opening is now repeated at once for a new call, and for 100 ms after it.
+
+**Tests.** `UnconnectedClientTest` and `RefusedOpeningIsRepeatedForACallThatExpiresBeforeATick`.

@@ -20,7 +20,7 @@ constexpr Duration kAnsweredStallAge = std::chrono::seconds(1);
 constexpr Duration kUnansweredStallAge = std::chrono::milliseconds(30);
 /// As kAnsweredStallAge, for an opening or a resolution.
 constexpr Duration kAnsweredWaitAge = std::chrono::milliseconds(500);
-/// An unanswered connection counts as a wait for this long after a call, which may expire before any watch.
+/// A connection is awaited for this long after a call, which may expire before any watch or repeated opening.
 constexpr Duration kMinWaitDuration = std::chrono::milliseconds(100);
 /// A primary whose answer was late may be silent for twice that delay, up to this limit. One that has
 /// postponed a HELLO gets the whole limit.
@@ -348,7 +348,7 @@ void ShardResolver::start_ticks(TimePoint now) {
     return;
   set_connecting(connections_.empty());
   set_tick_time(locator_->get_location() ? now + kTickInterval : now);
-  schedule_step(has_new_primary_ ? TimePoint{} : tick_time_);
+  schedule_step(has_new_primary_ || has_connection(ConnectionState::kUnopened) ? TimePoint{} : tick_time_);
 }
 
 void ShardResolver::set_tick_time(TimePoint time) {
@@ -648,8 +648,9 @@ bool ShardResolver::is_opening_promptly() const {
 }
 
 void ShardResolver::open_connection(std::uint64_t connection_id, Connection& connection) {
-  if (!connection.core->takes_new_calls() || (connection.request_number > 0 && peer_.queued_count == 0))
-    return;
+  const bool has_recent_call =
+      peer_.queued_count > 0 || loop_.get_time() < queue_change_time_ + kMinWaitDuration;
+  if (!connection.core->takes_new_calls() || (connection.request_number > 0 && !has_recent_call)) return;
   connection.proof.secret = crpc::detail::draw_random<ConnectionSecret>(loop_.get_context().entropy);
   RollbackWitness::ConnectionIds checked_ids;
   const Buffer request = encode_client_message(

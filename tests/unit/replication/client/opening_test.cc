@@ -75,5 +75,26 @@ TEST(ShardedOpeningTest, DestructionOfTheClientCompletesEachOpeningOnce) {
   }
 }
 
+// See journal/bugs/unconnected-client-never-watches.md.
+TEST_F(ShardedTest, RefusedOpeningIsRepeatedForACallThatExpiresBeforeATick) {
+  start_cluster();
+  const Session session = connect_shard();
+  const std::vector<Node*> replicas = list_replicas();
+  const auto count_successes = [&](int call_count) {
+    int success_count = 0;
+    for (int count = 0; count < call_count; ++count) {
+      const TrackedCall& call = submit_command(session, {.timeout = 8ms});
+      simulation_.run_for(200ms);
+      success_count += wait_for_result(call.result).is_ok() ? 1 : 0;
+    }
+    return success_count;
+  };
+  for (Node* backup : {replicas[1], replicas[2]}) backup->pause();
+  ASSERT_EQ(count_successes(10), 0);
+  for (Node* backup : {replicas[1], replicas[2]}) backup->resume();
+  count_successes(3);
+  EXPECT_EQ(count_successes(10), 10);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test
