@@ -142,7 +142,12 @@ TEST_F(RestoredBackupTest, OnlyDirectoryOfACleanlyStoppedPrimaryLosesNothingWith
   start_replicas();
   wait_for_status(
       [](const nlohmann::json& shard) { return shard.dump().find("store_error") != std::string::npos; });
-  recover_shard();
+  // The entry that ends the load's connection may have been uncommitted at the stop. No update may be.
+  const nlohmann::json statement = run_with_key("shard recover", "--shard 0 --json").parse_json();
+  const std::string last_entry =
+      statement.at(statement.contains("discard_value") ? "discard_value" : "accept_loss_after");
+  const CommandResult result = run_with_key("shard recover", "--shard 0 --accept-loss-after " + last_entry);
+  ASSERT_EQ(result.exit_code, 0) << result.output << result.error_output;
   EXPECT_EQ(count_updates(), update_count);
 }
 
