@@ -13,7 +13,7 @@ The tester also saw 2,983 MiB in an overload with a state of 128 MiB. That had a
 | Rule | Without it |
 |---|---|
 | A backup with over 4 MiB unapplied gets its next checkpoint only after its log has grown by a whole interval. The primary decides that, so it also holds for backups of release 0.2.0. | A checkpoint drops no unapplied entry. That backup would need the next one at once, and never apply. |
-| A checkpoint waits until the previous source has applied its backlog: for at most four times that job's duration, and a quarter of `max_log_bytes`. | Both backups would have a backlog, which a takeover must apply first. |
+| A checkpoint waits until the previous source has applied its backlog: for at most four times that job's duration, and a quarter of `max_log_bytes`. | Both backups would have a backlog, which a takeover must apply first. This rule alone [was too weak](checkpoints-accumulate-backlog.md). |
 | What the log has grown by while a checkpoint waited for its turn, less half of the bytes that were copied meanwhile, is taken from its allowance. A quarter of the allowance always remains. | With a load of ten times the snapshot's rate, a simulated directory reached 116% of its documented size. With the rule it reached 78%. |
 
 A state copy also kept its turn until the recipient had caught up with the log, which on a slow link can last for ever. `crpc-simulate --limits` filled a primary's disk that way. Other jobs now run during that phase.

@@ -26,6 +26,7 @@ A handover did wait, but stopped once a round of catching up took over 3/4 of th
 
 - The primary subtracts the round trip from a peer's lag. It first took the median, which follows a change over a hundred samples: with a round trip that had risen to 56 ms, it throttled a shard without any backlog. It now takes the latest sample.
 - One limit of 1 s served both readiness and health. A backup behind a slow link that lacked under half a second of entries then prolonged a takeover to 1.2 s. Health now has a limit of 200 ms for receiving, and for the faster backup's applying.
+  Stalls raised that limit to the election timeout, but a takeover waits for that timeout and then for the entries: 1.14 s with seed 1000223 of `crpc-simulate --limits`. It now rises to half of the timeout.
 - Only the faster backup had a window. Under an overload of three equal replicas, the other one then kept its backlog, and a step of a rolling restart had not ended after 60 s. It now gets a window too, if it is about as fast as the saturated
   shard. With a copy of about 1.2 s, each step then takes 12 s. Waiting for every slow backup would let one bad machine set the shard's rate.
 - A backup that resumed after a pause dated the missed commits from that moment, and a model tester saw it stay ready for 1 s. After a silence of over 1 s, a lag of 100 ms now suffices.

@@ -9,6 +9,7 @@ namespace {
 /// A window changes by this fraction of the applied work, and starts with this fraction as room. A backlog of
 /// 1 s therefore ends within 9 s, and a load below 7/8 of the backup's capacity does not wait.
 constexpr int kWindowStepDivisor = 8;
+constexpr int kUrgentStepDivisor = 2;
 /// The rates are measured over this many election timeouts, and a lag is long from as many on.
 constexpr int kPeriodTimeouts = LagMonitor::kMaxLagTimeouts / 2;
 /// With this much work per time, the load cannot rise much further.
@@ -100,8 +101,8 @@ void AppendThrottle::update_window(std::optional<Window>& window, const PeerRepl
   // The total decreases if the backup that was ahead has left.
   if (!window || applied_total < window->applied_total)
     window = {applied_total, unapplied_work + unapplied_work / kWindowStepDivisor};
-  const Duration step =
-      (applied_total - std::exchange(window->applied_total, applied_total)) / kWindowStepDivisor;
+  const Duration step = (applied_total - std::exchange(window->applied_total, applied_total)) /
+                        (is_urgent_ ? kUrgentStepDivisor : kWindowStepDivisor);
   // Room that a light load has left unused must not admit a long burst.
   window->size =
       std::clamp(window->size + (lag <= timeout ? step : -step), Duration::zero(), 2 * unapplied_work);

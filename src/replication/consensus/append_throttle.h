@@ -23,6 +23,8 @@ class AppendThrottle {
   bool can_append() const { return has_room(faster_window_) && has_room(slower_window_); }
   /// For each entry of this primary.
   void record_entry(Duration work) { work_totals_.push_back(work_totals_.back() + work); }
+  /// While `is_urgent`, a window shrinks by half of what its backup applies, instead of an eighth.
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
   /// Follows each report and tick.
   void update_windows();
 
@@ -67,6 +69,7 @@ class AppendThrottle {
   std::optional<Period> period_;
   /// The work per time of the saturated shard, as long as the slower backup may limit the appends.
   std::optional<double> saturated_rate_;
+  bool is_urgent_ = false;
 };
 
 }  // namespace crpc::replication::detail::agreement

@@ -47,10 +47,11 @@ class CopyHistory {
   }
   void record_failed_fallback() { ++failed_fallback_count_; }
   /// `has_limited_log`: the log has reached its allowance, so the next copy probably needs the stall time
-  /// too.
-  void record_success(bool has_limited_log) {
+  /// too. `has_needed_backoff`: likewise for its timeout.
+  void record_success(bool has_limited_log, bool has_needed_backoff) {
     clear_missing_source();
-    timeout_count_ = failed_fallback_count_ = 0;
+    failed_fallback_count_ = 0;
+    if (!has_needed_backoff) timeout_count_ = 0;
     retry_delay_ = process_.options.election_timeout;
     if (!has_limited_log) overflow_count_ = 0;
   }

@@ -109,7 +109,7 @@ void CopyJob::observe_source() {
 }
 
 CopyJob::Phase CopyJob::finish_job() {
-  history_->record_success(has_limited_log_);
+  history_->record_success(has_limited_log_, has_needed_backoff_);
   return Phase::kFinished;
 }
 
@@ -147,7 +147,9 @@ bool CopyJob::check_timeout() {
   const Duration min_timeout = process_->options.copy_timeout;
   // The application may need longer than `min_timeout` before its first chunk, or after the last.
   const Duration timeout = plan_.is_fallback && is_blocked ? min_timeout : history_->get_timeout();
-  if (process_->now - std::max(progress_time_, source_progress_time_) < timeout) return false;
+  const Duration stall_time = process_->now - std::max(progress_time_, source_progress_time_);
+  has_needed_backoff_ |= stall_time >= min_timeout;
+  if (stall_time < timeout) return false;
   history_->record_timeout();
   if (snapshot_bytes_ > 0) {
     history_->clear_missing_source();

@@ -73,6 +73,8 @@ class CopyJob {
   std::uint64_t stall_bytes_ = 0;
   bool is_snapshot_finished_ = false;
   bool has_limited_log_ = false;
+  /// It has made no progress for longer than ConsensusOptions::copy_timeout.
+  bool has_needed_backoff_ = false;
   RunTime start_time_;
   /// When the recipient last got further bytes.
   RunTime progress_time_;

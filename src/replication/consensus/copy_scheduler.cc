@@ -13,6 +13,8 @@ constexpr int kBackupSourceTimeouts = 4;
 constexpr int kMaxReleaseConflictTimeouts = 100;
 /// At 80% of its capacity, a source needs this many times the job's duration to apply its backlog.
 constexpr int kMaxBacklogFactor = 4;
+/// A handover that lasts for more election timeouts, as without the store, delays no job.
+constexpr int kMaxHandoverTimeouts = 10;
 
 bool needs_state_copy(const PeerReplicator& peer) {
   // A disk that does not finish its entries would not finish a snapshot either.
@@ -34,6 +36,10 @@ bool CopyScheduler::can_append() const {
       tasks_, [](const auto& entry) { return !entry.second.job || entry.second.job->can_append(); });
 }
 
+bool CopyScheduler::is_backlog_urgent() const {
+  return count_backlog_wait_bytes() >= process_.options.max_log_bytes / 2;
+}
+
 std::optional<CopyStatus> CopyScheduler::get_status() const {
   std::optional<CopyStatus> status;
   for (const auto& [key, task] : tasks_)
@@ -46,12 +52,23 @@ void CopyScheduler::handle_report(MemberId sender_id, const CopyReport& report) 
     if (task.job) task.job->handle_report(sender_id, report);
 }
 
-void CopyScheduler::handle_tick(const BackupReport& own_report) {
+void CopyScheduler::handle_tick(const BackupReport& own_report, bool is_handing_over) {
+  if (!is_handing_over) no_handover_time_ = process_.now;
   if (find_backup_source() != nullptr) backup_source_time_ = process_.now;
   if (!process_.host.is_snapshot_ending()) state_free_time_ = process_.now;
   for (auto& [key, task] : tasks_) supervise_job(task, own_report);
   update_tasks(own_report);
-  if (!has_order()) choose_job();
+  const bool is_checkpoint_due = std::ranges::any_of(
+      tasks_, [](const auto& entry) { return entry.second.is_checkpoint && entry.second.due_offset; });
+  if (has_order() || !is_checkpoint_due || !are_all_backups_catching_up()) {
+    backlog_wait_offset_.reset();
+  } else if (!backlog_wait_offset_) {
+    backlog_wait_offset_ = process_.log.get_offset(process_.log.get_commit_index());
+  }
+  // The successor could not serve until its write_snapshot has returned.
+  if (!has_order() && (!is_handing_over || process_.now - no_handover_time_ >=
+                                               kMaxHandoverTimeouts * process_.options.election_timeout))
+    choose_job();
   if (!own_report.needs_checkpoint || find_checkpoint_source() != nullptr) {
     release_conflict_time_.reset();
   } else if (!release_conflict_time_ && find_backup_source() != nullptr) {
@@ -87,6 +104,34 @@ const PeerReplicator* CopyScheduler::find_backup_source(MemberId avoided_id,
   return source;
 }
 
+const PeerReplicator& CopyScheduler::get_checkpoint_source(const Task& task) const {
+  const PeerReplicator* recipient = peers_.find_by_id(task.recipient.id);
+  return recipient != nullptr ? *recipient : *find_checkpoint_source(task.abandoned_source_id);
+}
+
+bool CopyScheduler::has_snapshot_backlog(const PeerReplicator& peer) const {
+  const auto deadline = backlog_deadlines_.find(peer.get_process().address);
+  return deadline != backlog_deadlines_.end() && process_.now < deadline->second && peer.is_responding() &&
+         !peer.get_lag().has_applied_backlog();
+}
+
+bool CopyScheduler::are_all_backups_catching_up() const {
+  bool is_any_applying = false;
+  for (const PeerReplicator& peer : peers_) {
+    if (!peer.is_current()) continue;
+    if (peer.get_lag().has_applied_backlog()) return false;
+    // The last source may not have reported yet that it has resumed.
+    is_any_applying |=
+        !peer.has_paused_applying() || process_.now - order_end_time_ < process_.options.election_timeout;
+  }
+  return is_any_applying;
+}
+
+std::uint64_t CopyScheduler::count_backlog_wait_bytes() const {
+  const std::uint64_t offset = process_.log.get_offset(process_.log.get_commit_index());
+  return offset - backlog_wait_offset_.value_or(offset);
+}
+
 std::int64_t CopyScheduler::get_net_offset() const {
   return static_cast<std::int64_t>(process_.log.get_offset(process_.log.get_commit_index()) -
                                    copied_bytes_ / 2);
@@ -116,9 +161,11 @@ void CopyScheduler::supervise_job(Task& task, const BackupReport& own_report) {
     if (!is_abandoned) {
       task.next_checkpoint_offset =
           task.checkpoint_offset + std::max(process_.options.checkpoint_log_bytes, job.get_snapshot_bytes());
-      last_source_id_ = order.source_id;
-      backlog_deadline_ = process_.now + kMaxBacklogFactor * (process_.now - job.get_start_time());
     }
+    order_end_time_ = process_.now;
+    // The retries of a busy source are short, and must not cut the wait for its backlog.
+    RunTime& deadline = backlog_deadlines_[job.get_plan().source_address];
+    deadline = std::max(deadline, process_.now + kMaxBacklogFactor * (process_.now - job.get_start_time()));
   }
   if (is_abandoned) ++process_.counters.copies_abandoned;
   if (phase != CopyJob::Phase::kCatchingUp) task.job.reset();
@@ -163,8 +210,11 @@ void CopyScheduler::choose_job() {
   Task* next = nullptr;
   for (auto& entry : tasks_) {
     Task& task = entry.second;
-    if (task.due_offset && (next == nullptr || std::tie(task.order_id, task.is_checkpoint) <
-                                                   std::tie(next->order_id, next->is_checkpoint)))
+    // Consecutive snapshots would add up a source's backlog, until it stores no further entry.
+    if (!task.due_offset || (task.is_checkpoint && has_snapshot_backlog(get_checkpoint_source(task))))
+      continue;
+    if (next == nullptr ||
+        std::tie(task.order_id, task.is_checkpoint) < std::tie(next->order_id, next->is_checkpoint))
       next = &task;
   }
   if (next != nullptr) next->is_checkpoint ? start_checkpoint(*next) : start_state_copy(*next);
@@ -186,14 +236,12 @@ void CopyScheduler::start_checkpoint(Task& task) {
   const std::uint64_t wait_bytes = count_wait_bytes(task);
   const std::uint64_t quarter_bytes = process_.options.max_log_bytes / 4;
   // If the last source applies its backlog first, one backup is always ready to take over.
-  const PeerReplicator* last_source = peers_.find_by_id(last_source_id_);
-  if (last_source != nullptr && last_source->is_responding() &&
-      !last_source->get_lag().has_applied_backlog() && process_.now < backlog_deadline_ &&
-      wait_bytes < quarter_bytes)
+  if (wait_bytes < quarter_bytes &&
+      std::ranges::any_of(peers_, [this](const PeerReplicator& peer) { return has_snapshot_backlog(peer); }))
     return;
-  const PeerReplicator* recipient = peers_.find_by_id(task.recipient.id);
-  const PeerReplicator& source =
-      recipient != nullptr ? *recipient : *find_checkpoint_source(task.abandoned_source_id);
+  // AppendThrottle ends this wait sooner, unless the other backup's snapshot hangs.
+  if (backlog_wait_offset_ && count_backlog_wait_bytes() < 2 * process_.options.max_log_bytes) return;
+  const PeerReplicator& source = get_checkpoint_source(task);
   task.checkpoint_offset = process_.log.get_offset(source.get_report().commit_index);
   start_job(task, source.get_process(), source.get_report().applied_index,
             {.wait_bytes = std::min(wait_bytes, 3 * quarter_bytes)});

@@ -19,11 +19,14 @@ class CopyScheduler {
   /// The entries after the result must be retained.
   LogIndex get_retention_index() const;
   bool can_append() const;
+  /// Whether the log has grown by half of `max_log_bytes` while a checkpoint waits for any backup to catch
+  /// up.
+  bool is_backlog_urgent() const;
   std::optional<CopyStatus> get_status() const;
 
   void handle_report(MemberId sender_id, const CopyReport& report);
   /// `own_report` describes the primary, which can be the recipient of a checkpoint.
-  void handle_tick(const BackupReport& own_report);
+  void handle_tick(const BackupReport& own_report, bool is_handing_over);
   /// True now and then while the primary needs a checkpoint, and only backups of other releases are current.
   /// As a backup it writes its own. Also while a cancelled snapshot keeps the primary from serving.
   bool take_handover_request();
@@ -56,6 +59,14 @@ class CopyScheduler {
   const PeerReplicator* find_checkpoint_source(MemberId avoided_id = 0) const {
     return find_backup_source(avoided_id, true);
   }
+  /// `task` is a due checkpoint.
+  const PeerReplicator& get_checkpoint_source(const Task& task) const;
+  /// Whether `peer` is still applying the entries that were committed during its last snapshot.
+  bool has_snapshot_backlog(const PeerReplicator& peer) const;
+  /// Whether every current backup has a backlog, and one of them is applying it.
+  bool are_all_backups_catching_up() const;
+  /// Returns by how much the log has grown since `backlog_wait_offset_`, or zero.
+  std::uint64_t count_backlog_wait_bytes() const;
   /// The offset of the commit index, less the growth that the copied bytes of all jobs have allowed.
   std::int64_t get_net_offset() const;
   /// Returns by how much get_net_offset has grown since `task` became due.
@@ -78,9 +89,14 @@ class CopyScheduler {
   std::map<std::pair<Address, bool>, Task> tasks_;
   /// Of all jobs.
   std::uint64_t copied_bytes_ = 0;
-  /// The source of the last finished job, and until when a checkpoint may wait for it to apply its backlog.
-  MemberId last_source_id_ = 0;
-  RunTime backlog_deadline_{};
+  /// By the address of a source: until when a checkpoint may wait for it to apply its backlog.
+  std::map<Address, RunTime> backlog_deadlines_;
+  /// While a due checkpoint waits because all backups are catching up: the commit index's offset at the
+  /// start.
+  std::optional<std::uint64_t> backlog_wait_offset_;
+  RunTime order_end_time_{};
+  /// The last tick without a handover.
+  RunTime no_handover_time_ = process_.now;
   /// When a backup could last have been a source.
   RunTime backup_source_time_;
   /// When no cancelled snapshot last used the primary's state.

@@ -11,6 +11,8 @@ constexpr int kMaxBackoffExponent = 4;
 constexpr int kBackoffTimeouts = 100;
 /// An entry's epoch and size in a message.
 constexpr std::uint64_t kEntryFramingBytes = 12;
+/// With a smaller window, a long round trip would limit the shard's rate.
+constexpr std::uint64_t kMinWindowBytes = 1 << 20;
 
 }  // namespace
 
@@ -57,6 +59,7 @@ bool PeerReplicator::handle_report(const Member& sender, BackupReport report) {
   }
   if (report.received_index > report_.received_index || report.is_matched != report_.is_matched)
     progress_time_ = process_->now;
+  may_have_dropped_entries_ |= report.unapplied_bytes > 2 * process_->options.max_log_bytes;
   if (report.applied_index != report_.applied_index || report.applied_index == report.commit_index)
     apply_time_ = process_->now;
   report_ = std::move(report);
@@ -131,6 +134,11 @@ void PeerReplicator::handle_tick() {
   // window.
   if (!is_waiting || process_->now - rewind_time_ > kBackoffTimeouts * process_->options.election_timeout)
     rewind_count_ = 0;
+  // A peer that had no room would apply its backlog, and then idle until the end of the backoff.
+  if (may_have_dropped_entries_ && report_.unapplied_bytes <= process_->options.max_log_bytes) {
+    may_have_dropped_entries_ = false;
+    rewind_count_ = 0;
+  }
   // The transport repairs packet loss, so a stall means a reset connection, or a peer that drops entries.
   const Duration timeout =
       process_->options.election_timeout * (1 << std::min(rewind_count_, kMaxBackoffExponent));
@@ -152,7 +160,11 @@ void PeerReplicator::measure_lag() {
 }
 
 bool PeerReplicator::has_window() const {
-  return sent_messages_.size() < kMaxEntryMessagesInFlight && sent_bytes_ < kMaxEntryBytesInFlight;
+  // The peer's directory needs room for a whole window beside its unapplied entries.
+  const std::uint64_t window_bytes =
+      2 * std::clamp<std::uint64_t>(process_->options.max_log_bytes, kMinWindowBytes / 2,
+                                    kMaxEntryBytesInFlight / 2);
+  return sent_messages_.size() < kMaxEntryMessagesInFlight && sent_bytes_ < window_bytes;
 }
 
 void PeerReplicator::record_sent_message(LogIndex last_index) {

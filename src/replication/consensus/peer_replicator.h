@@ -86,6 +86,9 @@ class PeerReplicator {
   RunTime progress_time_{};
   RunTime rewind_time_{};
   int rewind_count_ = 0;
+  /// It has reported so many unapplied entries that LogReceiver may ignore more, and has not applied half of
+  /// them.
+  bool may_have_dropped_entries_ = false;
   std::uint64_t sent_round_ = 0;
   RunTime send_time_{};
   /// The round of the tick whose heartbeat has not left, or zero.

@@ -65,9 +65,11 @@ void Primary::handle_tick(const BackupReport& own_report) {
   ++process_.round;
   advance_quorum();
   membership_.handle_tick();
-  copies_.handle_tick(own_report);
-  if (copies_.take_handover_request()) departures_.request_handover({});
+  // A backup that has just caught up becomes the successor rather than the source of the next checkpoint.
   departures_.handle_tick();
+  copies_.handle_tick(own_report, departures_.get_successor_id() != 0);
+  if (copies_.take_handover_request()) departures_.request_handover({});
+  throttle_.set_urgent(copies_.is_backlog_urgent());
   is_steady_ = is_steady();
   for (PeerReplicator& peer : peers_) {
     peer.handle_tick();

@@ -71,10 +71,10 @@ std::string explain_missing_creation(const ProcessState& process, const ShardRec
 
 /// A commit needs the logs of any two members, and a takeover the state of one backup.
 bool could_survive_failure(const ProcessState& process, const Primary& primary) {
-  // Stalls raise the election timeout, and delay the entries too.
+  // Stalls raise the election timeout, and delay the entries too. A takeover waits for both in turn.
   constexpr int kMaxLagTimeouts = 4;
   const Duration max_lag =
-      std::max(kMaxLagTimeouts * process.options.election_timeout, process.get_election_timeout());
+      std::max(kMaxLagTimeouts * process.options.election_timeout, process.get_election_timeout() / 2);
   bool has_standby = false;
   for (const PeerReplicator& peer : primary.get_peers()) {
     if (!primary.get_membership().is_member(peer.get_process().id)) continue;

@@ -330,5 +330,54 @@ TEST_F(DefaultSnapshotTest, TakeoverDoesNotWaitForACancelledCheckpoint) {
   EXPECT_LT(run_load(seconds(1), milliseconds(1)), milliseconds(150));
 }
 
+/// See journal/bugs/checkpoints-accumulate-backlog.md.
+class SlowCheckpointTest : public ShardFixture {
+ protected:
+  void start_shard_with_disks(std::uint64_t max_log_bytes, Duration snapshot_time, Duration apply_time) {
+    options.has_disks = true;
+    options.consensus.max_log_bytes = max_log_bytes;
+    options.consensus.checkpoint_log_bytes = max_log_bytes / 2;
+    options.snapshot = {.chunk_count = 1, .chunk_time = snapshot_time, .is_cancellation_slow = true};
+    start_shard();
+    for (const std::size_t node_index : {kA, kB, kC})
+      shard->get_process(node_index)->set_apply_time(apply_time);
+  }
+};
+
+TEST_F(SlowCheckpointTest, ConsecutiveCheckpointsKeepBothBackupsInTheLog) {
+  // The log grows by 1.5 times max_log_bytes during a snapshot, and the load is 50%.
+  start_shard_with_disks(256 << 10, milliseconds(1500), milliseconds(5));
+  const std::uint64_t previous_count = count_commits();
+  run_load(seconds(40), milliseconds(10), 2500);
+  EXPECT_GT(count_commits() - previous_count, 3990);
+  for (const std::size_t node_index : {kA, kB, kC}) {
+    EXPECT_EQ(get_status(node_index).counters.snapshots_installed, 0);
+    EXPECT_GE(get_status(node_index).counters.checkpoints_written, 4);
+  }
+}
+
+TEST_F(SlowCheckpointTest, StoppingPrimaryHandsOverBetweenCheckpoints) {
+  // A checkpoint is due every 4 s, and the load is 80%.
+  start_shard_with_disks(2 << 20, seconds(1), milliseconds(4));
+  run_load(seconds(25), milliseconds(5), 1200);
+  get_consensus(kA).request_leave();
+  Duration longest_gap{};
+  for (int count = 0; count < 8 && !get_consensus(kA).can_leave(); ++count)
+    longest_gap = std::max(longest_gap, run_load(seconds(1), milliseconds(5), 1200));
+  EXPECT_TRUE(get_consensus(kA).can_leave());
+  EXPECT_LT(longest_gap, milliseconds(200));
+}
+
+TEST_F(SlowCheckpointTest, CheckpointsThatExceedTheCopyTimeoutAreAbandonedOncePerReplica) {
+  start_shard_with_disks(4 << 20, seconds(12), milliseconds(1));
+  for (int count = 0; count < 600; ++count) {
+    run_load(seconds(1), milliseconds(50), 1024);
+    const LogIndex applied_index = std::max(get_status(kB).applied_index, get_status(kC).applied_index);
+    ASSERT_LE(get_status(kA).commit_index, applied_index + 2) << "both backups lag";
+  }
+  EXPECT_GE(get_status(kA).counters.checkpoints_written, 4);
+  EXPECT_LE(get_status(kA).counters.copies_abandoned, kReplicaCount);
+}
+
 }  // namespace
 }  // namespace crpc::replication::detail::simulation

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "simulation/replication/limit_seed.h"
+
 namespace crpc::simulation {
 namespace {
 
@@ -21,6 +23,16 @@ TEST_P(ReplicationSeedTest, KeepsThePromisesUnderALoadOfLargeCommands) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationSeedTest, ::testing::Range<std::uint64_t>(0, 5));
+
+class LimitSeedTest : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(LimitSeedTest, KeepsTheLimitsUnderALastingImpairment) {
+  EXPECT_EQ(run_limit_seed(GetParam()).violation, "")
+      << "crpc-simulate --limits --trace --seed " << GetParam();
+}
+
+// See journal/bugs/catch-up-overruns-backup.md and journal/bugs/slow-backups-prolong-takeover.md.
+INSTANTIATE_TEST_SUITE_P(Regressions, LimitSeedTest, ::testing::Values(1000217, 1000223, 1001591, 1003860));
 
 TEST(ReplicationSeedReplayTest, SameSeedGivesTheSameDatagrams) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed)
