@@ -421,8 +421,7 @@ inline void CallQueue::SocketBatch::prefetch_shared_lines() const {
 bool CallQueue::try_withdraw_batch() {
   if (submitted_batches_.empty()) return false;
   const SocketBatch& last = *submitted_batches_.back();
-  return !last.turn_connection_id &&
-         last.count_input_bytes() + open_batch_->count_input_bytes() <= kFullBatchBytes &&
+  return !last.turn && last.count_input_bytes() + open_batch_->count_input_bytes() <= kFullBatchBytes &&
          last.calls.size() + open_batch_->calls.size() <= context_.serving.get_full_batch_call_count() &&
          ring_.try_withdraw_batch();
 }
@@ -451,10 +450,10 @@ void CallQueue::submit_open_batch(const FairQueue::Turn* turn) {
   const Duration expected_time =
       (turn != nullptr ? turn->expected_time : waiting_calls_.get_default_call_time()) * call_count;
   if (turn != nullptr) {
-    batch.turn_connection_id = turn->connection_id;
+    batch.turn = *turn;
     batch.charged_time = turn->charged_time * call_count;
     batch.window_deadline = batch.refusal_time;
-    waiting_calls_.charge_time(turn->connection_id, batch.charged_time);
+    waiting_calls_.start_turn(*turn, batch.charged_time);
   } else {
     batch.charged_time = expected_time;
     // These queries may be the cause of that wait, so they return to be scheduled by their connections.
@@ -559,13 +558,13 @@ void CallQueue::answer_batches(TimePoint now) {
       bytes->clear(2 * kFullBatchBytes);
     batch->calls.clear();
     batch->refusal_time = TimePoint::max();
-    batch->turn_connection_id.reset();
+    batch->turn.reset();
     free_batches_.push_back(std::move(batch));
   }
 }
 
 void CallQueue::postpone_query(const SocketBatch& batch, const QueuedCall& call, TimePoint now) {
-  if (!batch.turn_connection_id) waiting_calls_.forget_call_time(call.connection_id);
+  if (!batch.turn) waiting_calls_.forget_call_time(call.connection_id);
   ByteBuffer input;
   input.append_bytes(batch.queries.get_view().subspan(call.input_offset, call.input_bytes));
   waiting_calls_.add_call({.id = call.id,
@@ -581,12 +580,11 @@ void CallQueue::postpone_query(const SocketBatch& batch, const QueuedCall& call,
 inline void CallQueue::record_work_time(const SocketBatch& batch, std::size_t finished_count, TimePoint now) {
   charged_time_ -= batch.charged_time;
   if (batch.outcome != BatchOutcome::kApplied) return;
-  if (batch.turn_connection_id)
-    waiting_calls_.charge_time(*batch.turn_connection_id, batch.work_time - batch.charged_time);
+  if (batch.turn) waiting_calls_.finish_turn(*batch.turn, batch.charged_time, batch.work_time);
   if (finished_count == 0) return;
   const Duration call_time = batch.work_time / static_cast<Duration::rep>(finished_count);
   waiting_calls_.record_call_time(call_time);
-  if (batch.turn_connection_id) waiting_calls_.record_turn(*batch.turn_connection_id, call_time, now);
+  if (batch.turn) waiting_calls_.record_turn(batch.turn->connection_id, call_time, now);
 }
 
 void CallQueue::answer_batch(const SocketBatch& batch, TimePoint now) {

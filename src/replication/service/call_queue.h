@@ -94,8 +94,8 @@ class CallQueue final : public crpc::detail::CallHolder {
     TimePoint refusal_time = TimePoint::max();
     /// Its part of `charged_time_`.
     Duration charged_time{};
-    /// Set if it is a FairQueue::Turn.
-    std::optional<std::uint64_t> turn_connection_id;
+    /// Set if its calls come from `waiting_calls_`.
+    std::optional<FairQueue::Turn> turn;
   };
   /// What a connection's open call has returned.
   struct Binding {

@@ -30,8 +30,10 @@ constexpr std::size_t kMaxIdleRecordBytes = std::size_t{16} << 20;
 constexpr Duration kAcknowledgementInterval = std::chrono::milliseconds(100);
 /// The log has this many unapplied commands of the replica itself, or more if they take at most that long.
 /// The clients' calls wait behind them.
-constexpr std::size_t kMinLocalWindow = 64;
+constexpr std::size_t kMinLocalWindow = 2;
 constexpr Duration kMaxLocalBacklog = std::chrono::milliseconds(20);
+/// The limit until the first command of a burst has finished.
+constexpr std::size_t kInitialLocalWindow = 8;
 
 }  // namespace
 
@@ -126,8 +128,8 @@ TimePoint CommandPipeline::get_gather_time() const {
 bool CommandPipeline::can_take_local_batch() const {
   if (taken_local_count_ == local_batches_.size()) return false;
   return taken_local_count_ < kMinLocalWindow ||
-         (taken_local_count_ < kMinLocalWindow + finished_local_count_ &&
-          speed_.estimate_time(taken_local_count_) < kMaxLocalBacklog);
+         (taken_local_count_ < kInitialLocalWindow + finished_local_count_ &&
+          local_call_time_ * static_cast<Duration::rep>(taken_local_count_) < kMaxLocalBacklog);
 }
 
 CommandPipeline::GroupSize CommandPipeline::take_batches() {
@@ -369,6 +371,7 @@ void CommandPipeline::finish_oldest_batch(BatchOutcome outcome, std::size_t rema
   local_batches_.pop_front();
   --taken_local_count_;
   finished_local_count_ = local_batches_.empty() ? 0 : finished_local_count_ + 1;
+  local_call_time_ = std::max(local_batch.work_time, local_call_time_ - local_call_time_ / 4);
   if (local_batch.callback) local_batch.callback(local_batch);
 }
 

@@ -126,6 +126,8 @@ class CommandPipeline {
   std::size_t taken_local_count_ = 0;
   /// Since `local_batches_` was last empty.
   std::size_t finished_local_count_ = 0;
+  /// That of the slowest recent local batch. `speed_` also follows the calls of clients.
+  Duration local_call_time_{};
   /// It alternates, so that neither they nor the rings can fill every entry.
   bool are_local_batches_first_ = false;
   std::deque<TakenBatch> taken_batches_;

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMeasurementLifetime = std::chrono::seconds(1);
 /// take_late_calls pauses for this long per call and connection, which is many times its cost.
 constexpr Duration kCheckPausePerElement = std::chrono::nanoseconds(500);
+/// Round-robin turns get at most an eighth of the time: the others get this many times as much.
+constexpr int kFairToRoundRobinRatio = 7;
 
 }  // namespace
 
@@ -45,6 +47,11 @@ void FairQueue::update_connection(std::uint64_t connection_id, Connection& conne
   if (is_waiting != was_waiting) {
     totals_.connection_count += is_waiting ? 1 : -1;
     if (schedule_.empty()) totals_.socket_count += is_waiting ? 1 : -1;
+    if (is_waiting) {
+      round_robin_order_.emplace(connection.turn_number, connection_id);
+    } else {
+      round_robin_order_.erase(connection.turn_number);
+    }
   }
   if (is_waiting) connection.position = schedule_.emplace(finish_time, connection_id);
 }
@@ -53,6 +60,7 @@ void FairQueue::add_call(WaitingCall call, TimePoint now) {
   if (empty()) probes_ = {};
   const std::uint64_t connection_id = call.connection_id;
   Connection& connection = connections_[connection_id];
+  if (connection.turn_number == 0) connection.turn_number = ++last_turn_number_;
   if (connection.calls.empty()) connection.used_time = std::max(connection.used_time, fair_time_);
   connection.activity_time = now;
   check_time_ = std::min({check_time_, call.refusal_time, now + kMeasurementLifetime});
@@ -62,11 +70,13 @@ void FairQueue::add_call(WaitingCall call, TimePoint now) {
 }
 
 FairQueue::Turn FairQueue::get_next_turn() const {
-  const std::uint64_t connection_id = schedule_.begin()->second;
+  const std::uint64_t fair_id = schedule_.begin()->second;
+  const std::uint64_t connection_id =
+      round_robin_excess_ == Duration::zero() ? round_robin_order_.begin()->second : fair_id;
   const Connection& connection = connections_.at(connection_id);
   const Duration charged_time = get_charged_time(connection);
   return {connection_id, std::clamp<std::size_t>(kMaxApplyTime / charged_time, 1, kMaxBatchCallCount),
-          charged_time, get_expected_time(connection)};
+          charged_time, get_expected_time(connection), connection_id != fair_id};
 }
 
 std::optional<WaitingCall> FairQueue::take_call(std::uint64_t connection_id) {
@@ -77,7 +87,25 @@ std::optional<WaitingCall> FairQueue::take_call(std::uint64_t connection_id) {
   return std::move(node.mapped());
 }
 
-void FairQueue::charge_time(std::uint64_t connection_id, Duration duration) {
+void FairQueue::start_turn(const Turn& turn, Duration charged_time) {
+  Connection& connection = connections_.at(turn.connection_id);
+  if (round_robin_order_.erase(std::exchange(connection.turn_number, ++last_turn_number_)) > 0)
+    round_robin_order_.emplace(connection.turn_number, turn.connection_id);
+  charge_time(turn, charged_time);
+}
+
+void FairQueue::finish_turn(const Turn& turn, Duration charged_time, Duration work_time) {
+  charge_time(turn, work_time - charged_time);
+  if (!turn.is_round_robin)
+    round_robin_excess_ -= std::min(round_robin_excess_, work_time / kFairToRoundRobinRatio);
+}
+
+void FairQueue::charge_time(const Turn& turn, Duration duration) {
+  if (turn.is_round_robin) {
+    round_robin_excess_ = std::max(round_robin_excess_ + duration, Duration::zero());
+    return;
+  }
+  const std::uint64_t connection_id = turn.connection_id;
   const auto entry = connections_.find(connection_id);
   if (entry == connections_.end()) return;
   entry->second.used_time += duration;
@@ -97,9 +125,9 @@ void FairQueue::record_turn(std::uint64_t connection_id, Duration call_time, Tim
   Connection& connection = entry->second;
   if (connection.call_time == Duration::zero())
     probes_ = {std::max(call_time, probes_.high_time / 2), std::min(call_time, probes_.latest_time),
-               call_time};
+               call_time, now};
   connection.previous_call_time = std::exchange(connection.call_time, std::max(call_time, Duration(1)));
-  connection.activity_time = now;
+  connection.activity_time = connection.measurement_time = now;
   update_connection(connection_id, connection);
 }
 
@@ -125,6 +153,11 @@ std::vector<WaitingCall> FairQueue::take_late_calls(TimePoint now) {
   std::erase_if(connections_, [now](const auto& entry) {
     return entry.second.calls.empty() && now - entry.second.activity_time >= kMeasurementLifetime;
   });
+  // A call that is refused by a low estimate cannot correct it.
+  if (now - probes_.measurement_time >= kMeasurementLifetime) probes_.low_time = probes_.latest_time = {};
+  for (auto& entry : connections_) {
+    if (now - entry.second.measurement_time >= kMeasurementLifetime) entry.second.previous_call_time = {};
+  }
   check_time_ = connections_.empty() ? TimePoint::max() : now + kMeasurementLifetime;
   min_check_time_ = now + kCheckPausePerElement * static_cast<Duration::rep>(connections_.size());
   return take_calls_if([&](const WaitingCall& call) {

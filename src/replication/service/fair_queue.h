@@ -36,7 +36,8 @@ struct alignas(64) FairQueueTotals {
 };
 
 /// The calls of one socket that wait for a busy log thread. Each connection gets an equal share of that
-/// thread's time, by the measured time of its own operations (journal/fair-admission.md).
+/// thread's time, by the measured time of its own operations (journal/fair-admission.md). Only a turn
+/// corrects a wrong measurement, so a small part of the time goes to the connections in round-robin order.
 class FairQueue {
  public:
   /// The calls of one connection for one batch.
@@ -47,6 +48,8 @@ class FairQueue {
     /// which one slow call does not raise, because other calls are refused by it.
     Duration charged_time{};
     Duration expected_time{};
+    /// True if the connection gets it for having waited longest. It does not count toward its share.
+    bool is_round_robin = false;
   };
 
   explicit FairQueue(FairQueueTotals& totals) : totals_(totals) {}
@@ -59,12 +62,14 @@ class FairQueue {
   Duration estimate_wait(std::uint64_t connection_id) const;
 
   void add_call(WaitingCall call, TimePoint now);
-  /// Selects the connection that has had the least time. Requires a waiting call.
+  /// Selects the connection that has had the least time, or no turn for longest. Requires a waiting call.
   Turn get_next_turn() const;
   /// Removes the oldest call of the connection, if it has one.
   std::optional<WaitingCall> take_call(std::uint64_t connection_id);
-  /// Counts `duration` toward the connection's share. A negative one corrects an earlier charge.
-  void charge_time(std::uint64_t connection_id, Duration duration);
+  /// Charges `charged_time` for the calls that were taken for `turn`.
+  void start_turn(const Turn& turn, Duration charged_time);
+  /// Replaces that charge with the measured `work_time`.
+  void finish_turn(const Turn& turn, Duration charged_time, Duration work_time);
 
   /// Follows each batch. `call_time` is the mean of its operations.
   void record_call_time(Duration call_time);
@@ -77,12 +82,14 @@ class FairQueue {
   std::vector<WaitingCall> take_calls_if(const std::function<bool(const WaitingCall&)>& predicate);
   /// Returns when take_late_calls has work.
   TimePoint get_next_deadline() const { return std::max(check_time_, min_check_time_); }
-  /// Also forgets the connections that have been idle.
+  /// Also forgets the connections that have been idle, and old measurements that could refuse calls.
   std::vector<WaitingCall> take_late_calls(TimePoint now);
 
  private:
   /// The connections with waiting calls, by their `used_time` after the next call.
   using Schedule = std::multimap<Duration, std::uint64_t>;
+  /// The same connections, by their `turn_number`.
+  using RoundRobinOrder = std::map<std::uint64_t, std::uint64_t>;
   struct Connection {
     std::map<crpc::detail::HeldCallId, WaitingCall> calls;
     /// Those of its last two turns, or zero.
@@ -93,18 +100,27 @@ class FairQueue {
     /// Its part of FairQueueTotals::expected_time.
     Duration counted_time{};
     TimePoint activity_time;
+    TimePoint measurement_time;
+    /// That of its last turn or its first call. Refused calls do not change it.
+    std::uint64_t turn_number = 0;
     std::optional<Schedule::iterator> position;
   };
 
   /// See Turn.
   Duration get_charged_time(const Connection& connection) const;
   Duration get_expected_time(const Connection& connection) const;
-  /// Follows each change of a connection, and updates `schedule_` and `totals_`.
+  /// Counts `duration` toward the share that `turn` uses. A negative one corrects an earlier charge.
+  void charge_time(const Turn& turn, Duration duration);
+  /// Follows each change of a connection, and updates `schedule_`, `round_robin_order_` and `totals_`.
   void update_connection(std::uint64_t connection_id, Connection& connection);
 
   FairQueueTotals& totals_;
   std::unordered_map<std::uint64_t, Connection> connections_;
   Schedule schedule_;
+  RoundRobinOrder round_robin_order_;
+  std::uint64_t last_turn_number_ = 0;
+  /// What round-robin turns have used beyond their share. The next one waits until it is zero.
+  Duration round_robin_excess_{};
   /// What a connection would have used if it had always had a waiting call.
   Duration fair_time_{};
   Duration default_call_time_ = std::chrono::microseconds(1);
@@ -115,6 +131,7 @@ class FairQueue {
     Duration high_time = std::chrono::milliseconds(1);
     Duration low_time{};
     Duration latest_time{};
+    TimePoint measurement_time{};
   } probes_;
   TimePoint check_time_ = TimePoint::max();
   TimePoint min_check_time_;

@@ -36,8 +36,8 @@ class BusyLogThreadFixture : public ShardFixture {
     return new_session;
   }
   static void start_operation(const Session& target, MethodId method, Duration duration,
-                              const std::shared_ptr<CallCounts>& counts) {
-    target.call(method, as_bytes(std::to_string(duration / 1us)), {},
+                              const std::shared_ptr<CallCounts>& counts, Duration timeout = 1s) {
+    target.call(method, as_bytes(std::to_string(duration / 1us)), {.timeout = timeout},
                 [counts](const CallResult& result) { counts->record_result(result); });
   }
   /// Keeps one command of 500 us with a timeout of 10 s outstanding, until a call fails.

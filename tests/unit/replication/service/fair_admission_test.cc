@@ -69,6 +69,90 @@ TEST_F(FairAdmissionTest, NewPrimaryRefusesTheExcessOfItsFirstBurst) {
   EXPECT_EQ(counts->unknown_count, 0);
 }
 
+/// Connections with short commands keep the log thread busy.
+class SaturatedLogThreadTest : public BusyLogThreadFixture {
+ protected:
+  void start_load(int connection_count, int depth) {
+    start_shard();
+    session_without_load = open_client_session();
+    sessions.resize(static_cast<std::size_t>(connection_count));
+    for (Session& each : sessions) each = open_client_session();
+    for (const Session& each : sessions) {
+      for (int count = 0; count < depth; ++count) start_command_loop(each, load_counts);
+    }
+    simulation.run_for(1500ms);
+  }
+  /// Returns how many of `call_count` calls succeed, which start 100 ms apart.
+  int count_successes(const Session& target, int call_count, Duration duration, Duration timeout = 1s) {
+    const auto counts = std::make_shared<CallCounts>();
+    for (int count = 0; count < call_count; ++count) {
+      start_operation(target, kAppendMethod, duration, counts, timeout);
+      simulation.run_for(100ms);
+    }
+    EXPECT_TRUE(
+        simulation.run_until([&] { return counts->success_count + counts->failure_count == call_count; }));
+    return counts->success_count;
+  }
+
+  std::vector<Session> sessions;
+  Session session_without_load;
+  const std::shared_ptr<CallCounts> load_counts = std::make_shared<CallCounts>();
+};
+
+TEST_F(SaturatedLogThreadTest, NewConnectionIsServedAfterASlowFirstCallOfAnother) {
+  start_load(32, 2);
+  ASSERT_EQ(count_successes(session_without_load, 1, 50ms), 1);
+  EXPECT_EQ(count_successes(open_client_session(), 10, 0us), 10);
+  EXPECT_EQ(load_counts->failure_count, 0);
+}
+
+TEST_F(SaturatedLogThreadTest, ConnectionIsServedAfterOneSlowCall) {
+  start_load(48, 1);
+  ASSERT_EQ(count_successes(session_without_load, 5, 500us), 5);
+  ASSERT_EQ(count_successes(session_without_load, 1, 35ms), 1);
+  EXPECT_EQ(count_successes(session_without_load, 20, 500us), 20);
+}
+
+TEST_F(SaturatedLogThreadTest, SlowFirstCallsOfOthersStopRefusingANewConnection) {
+  start_load(32, 24);
+  const Session new_session = open_client_session();
+  for (const Session& each : {session_without_load, open_client_session()})
+    ASSERT_EQ(count_successes(each, 1, 50ms, 10s), 1);
+  simulation.run_for(2s);
+  EXPECT_EQ(count_successes(new_session, 10, 0us), 10);
+}
+
+TEST_F(SaturatedLogThreadTest, SlowCallsOfAConnectionStopRefusingItsCallsWithShortTimeouts) {
+  start_load(8, 4);
+  ASSERT_EQ(count_successes(session_without_load, 2, 100ms, 10s), 2);
+  count_successes(session_without_load, 20, 0us, 100ms);
+  EXPECT_EQ(count_successes(session_without_load, 10, 0us, 100ms), 10);
+}
+
+TEST_F(SaturatedLogThreadTest, SlowConnectionGetsAtMostAnEighthOfTheTimeBeyondItsShare) {
+  start_load(32, 2);
+  const auto counts = std::make_shared<CallCounts>();
+  for (int count = 0; count < 100; ++count)
+    start_operation(session_without_load, kAppendMethod, 10ms, counts, 60s);
+  simulation.run_for(2s);
+  EXPECT_GE(counts->success_count, 200 / 33);
+  EXPECT_LE(counts->success_count, 200 / 33 + 200 / 8 + 1);
+}
+
+TEST_F(FairAdmissionTest, ClientsAreServedDuringABurstOfSlowSubmittedCommands) {
+  start_shard();
+  const auto submitted_counts = submit_commands(150, 20ms);
+  const auto counts = std::make_shared<CallCounts>();
+  for (int count = 0; count < 1000; ++count) {
+    start_operation(session, count % 2 == 0 ? kListMethod : kAppendMethod, 0us, counts);
+    simulation.run_for(2ms);
+  }
+  EXPECT_GT(submitted_counts->success_count, 90);
+  simulation.run_for(2s);
+  EXPECT_EQ(submitted_counts->success_count, 150);
+  EXPECT_EQ(counts->success_count, 1000);
+}
+
 TEST(CallRateMeterTest, OnlyLastingSlownessEndsAHighRate) {
   detail::CallRateMeter meter;
   TimePoint time(1h);
