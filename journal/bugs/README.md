@@ -149,6 +149,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [The commands of `submit_command` wait in memory without a limit](submitted-commands-have-no-limit.md)
 - [A shard admits more slow operations than it can run in time](expired-queries-block-the-shard.md)
 - [One session with a long timeout makes a shard refuse all other calls](one-batch-client-starves-the-shard.md)
+- [One slow call starves connections of a busy shard](wrong-estimates-starve-connections.md)
 - [A long command resets every client connection of the shard](long-command-resets-all-connections.md)
 - [A burst of large query results deposes a healthy primary](large-results-cause-takeovers.md)
 

@@ -130,7 +130,8 @@ TEST_F(SaturatedLogThreadTest, SlowCallsOfAConnectionStopRefusingItsCallsWithSho
 }
 
 TEST_F(SaturatedLogThreadTest, SlowConnectionGetsAtMostAnEighthOfTheTimeBeyondItsShare) {
-  start_load(32, 2);
+  // With fewer calls, the other connections would not always have one outside the log.
+  start_load(32, 24);
   const auto counts = std::make_shared<CallCounts>();
   for (int count = 0; count < 100; ++count)
     start_operation(session_without_load, kAppendMethod, 10ms, counts, 60s);
