@@ -223,8 +223,8 @@ void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& metho
     open_time_ = socket_.get_time();
     const Duration max_wait =
         std::min(kMaxUnexpectedWait, (call.get_deadline() - open_time_) / kRefusalMarginDivisor);
-    if ((!waiting_calls_.empty() && !context_.serving.is_rate_high()) || is_window_full(open_time_, max_wait))
-        [[unlikely]]
+    if ((waiting_calls_.is_active(open_time_) && !context_.serving.is_rate_high()) ||
+        is_window_full(open_time_, max_wait)) [[unlikely]]
       return postpone_operation(call, method);
   }
   if (!check_wait(call, context_.serving.get_backlog())) return;
@@ -583,7 +583,7 @@ inline void CallQueue::record_work_time(const SocketBatch& batch, std::size_t fi
   if (batch.turn) waiting_calls_.finish_turn(*batch.turn, batch.charged_time, batch.work_time);
   if (finished_count == 0) return;
   const Duration call_time = batch.work_time / static_cast<Duration::rep>(finished_count);
-  waiting_calls_.record_call_time(call_time);
+  waiting_calls_.record_batch(batch.work_time, call_time, now);
   if (batch.turn) waiting_calls_.record_turn(batch.turn->connection_id, call_time, now);
 }
 

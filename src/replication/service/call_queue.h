@@ -26,7 +26,8 @@ struct CallQueueContext {
 
 /// One socket's end of the data path. It runs Prepare, writes the operations into batches for the log thread,
 /// holds their calls, and runs Respond when a batch returns. A call costs no allocation and no lock, unless
-/// the socket has used up its part of the ApplyWindow: operations then wait in a FairQueue.
+/// the socket has used up its part of the ApplyWindow or had a slow batch: operations then wait in a
+/// FairQueue.
 class CallQueue final : public crpc::detail::CallHolder {
  public:
   CallQueue(crpc::detail::HeldCalls& socket, const CallQueueContext& context);

@@ -57,7 +57,7 @@ void FairQueue::update_connection(std::uint64_t connection_id, Connection& conne
 }
 
 void FairQueue::add_call(WaitingCall call, TimePoint now) {
-  if (empty()) probes_ = {};
+  if (!is_active(now)) probes_ = {};
   const std::uint64_t connection_id = call.connection_id;
   Connection& connection = connections_[connection_id];
   if (connection.turn_number == 0) connection.turn_number = ++last_turn_number_;
@@ -115,7 +115,8 @@ void FairQueue::charge_time(const Turn& turn, Duration duration) {
   if (!empty()) fair_time_ = std::max(fair_time_, connections_.at(schedule_.begin()->second).used_time);
 }
 
-void FairQueue::record_call_time(Duration call_time) {
+void FairQueue::record_batch(Duration work_time, Duration call_time, TimePoint now) {
+  if (work_time > kMaxUnexpectedWait) slow_period_end_ = now + kMeasurementLifetime;
   default_call_time_ = follow_call_time(default_call_time_, call_time);
 }
 

@@ -55,6 +55,9 @@ class FairQueue {
   explicit FairQueue(FairQueueTotals& totals) : totals_(totals) {}
 
   bool empty() const { return schedule_.empty(); }
+  /// True while calls wait, and for a while after a slow batch. A call that bypassed the queue would be
+  /// charged the default time, which says nothing about a mix of slow and cheap operations.
+  bool is_active(TimePoint now) const { return !empty() || now < slow_period_end_; }
   /// The low estimate for a connection without a measurement.
   Duration get_default_call_time() const { return default_call_time_; }
   void set_default_call_time(Duration call_time) { default_call_time_ = call_time; }
@@ -72,7 +75,7 @@ class FairQueue {
   void finish_turn(const Turn& turn, Duration charged_time, Duration work_time);
 
   /// Follows each batch. `call_time` is the mean of its operations.
-  void record_call_time(Duration call_time);
+  void record_batch(Duration work_time, Duration call_time, TimePoint now);
   /// Also follows a batch that was a Turn.
   void record_turn(std::uint64_t connection_id, Duration call_time, TimePoint now);
   /// The connection's next operations may be much slower than its measured ones.
@@ -125,7 +128,7 @@ class FairQueue {
   Duration fair_time_{};
   Duration default_call_time_ = std::chrono::microseconds(1);
   /// The estimates for a connection without a measurement follow the first turns of others, since the queue
-  /// was last empty.
+  /// became active.
   struct Probes {
     /// A queue forms when operations are slower than expected, so it starts with a few single calls.
     Duration high_time = std::chrono::milliseconds(1);
@@ -133,6 +136,7 @@ class FairQueue {
     Duration latest_time{};
     TimePoint measurement_time{};
   } probes_;
+  TimePoint slow_period_end_;
   TimePoint check_time_ = TimePoint::max();
   TimePoint min_check_time_;
 };

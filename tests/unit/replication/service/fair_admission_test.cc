@@ -41,6 +41,22 @@ TEST_F(FairAdmissionTest, CheapCallsSucceedBesideAnOverloadOfSlowOperations) {
   }
 }
 
+TEST_F(FairAdmissionTest, LongCommandsAmongCheapCallsEnterTheLogAtTheirOwnCost) {
+  start_shard();
+  const Session slow_session = open_client_session();
+  const auto slow_counts = std::make_shared<CallCounts>();
+  const auto cheap_counts = std::make_shared<CallCounts>();
+  // The log thread can run 100 of the 300 commands in this time.
+  for (int index = 0; index < 5100; ++index) {
+    if (index % 17 == 0) start_operation(slow_session, kAppendMethod, 100ms, slow_counts);
+    start_operation(session, index % 2 == 0 ? kListMethod : kAppendMethod, 0us, cheap_counts);
+    simulation.run_for(2ms);
+  }
+  simulation.run_for(1s);
+  EXPECT_GT(slow_counts->success_count, 85);
+  EXPECT_LT(cheap_counts->unknown_count, 51);
+}
+
 TEST_F(FairAdmissionTest, WaitingCommandsAreAppliedOnceAcrossAHandover) {
   constexpr int kCommandCount = 300;
   start_shard();
