@@ -19,6 +19,7 @@ The queue was one FIFO, its length was a guess, and nothing in it could be refus
 - **The window** (`ApplyWindow`) is 4 ms of work plus twice the commit latency. The log thread samples that latency only when it has had to wait for a commit, so its own queue does not raise it.
 - **A socket is full** if its batches are expected to take its part of the window, or if the oldest of them is 20 ms older than the window. The age covers wrong estimates, stalls, and a log that takes no entry. Until then nothing differs from before.
 - **Further operations wait in the socket** (`FairQueue`), after Prepare. They leave by weighted fair queueing over connections. The log thread times each batch, and a batch from the queue has one connection, so each connection is charged its own time.
+- **For 1 s after a batch of over 20 ms, every operation passes through the queue,** so that it is charged the time of its own connection.
 - **Up to an eighth of the time goes round-robin,** to the connection that has had no turn for longest, so that [a wrong estimate cannot starve it](bugs/wrong-estimates-starve-connections.md).
 - **A waiting call is refused** on arrival if its fair share of the queue would take a quarter of its time, and otherwise when an eighth of its time remains.
 - **The log thread returns queries that it has not run:** at that same time, after 256 KiB of results or 20 ms in one batch, and if they bypassed the queue and have waited for longer than expected. They enter the queue. A command in the log is always applied.
@@ -35,6 +36,7 @@ The queue was one FIFO, its length was a guess, and nothing in it could be refus
 | The queue applied at every rate | On a contended host at 5M calls/s, each stall sent the calls through the queue, which cost the sockets more than they had to spare. Four of five runs failed 5 to 12% of the calls, against at most 1% before | `CallRateMeter` |
 | The commit latency could only double per wait | It decayed as fast between commands of 100 ms, so only one was in the log, and the backups applied it while the primary was idle. At 80% load a third of the calls failed. Found by a model, in simulation | It may also grow by the expected time of an entry. With the measured time instead, one cold burst left a window of hundreds of milliseconds |
 | A new primary's sockets had no estimate, and openings lowered it | The repeated commands of a takeover entered the log together, and none succeeded for 1.2 s. Found by the simulation of limits | They start with the speed of the backup, and count only operations |
+| Calls bypassed the queue whenever it was empty | Commands of 100 ms raise the window to 0.5 s, so the queue often emptied. They then entered at the estimate of the cheap calls around them. At three times the capacity, goodput was 32% and 95% of the cheap calls failed, 7% as `unknown` | The queue stays active after a slow batch: 90%, 41% and 0.3% |
 
 ## Results
 
@@ -74,6 +76,15 @@ Except at 15M calls/s, no call failed in either version. That row is limited by 
 ## Limits
 
 - A first burst of slow *commands* after cheap ones enters the log whole if it arrives within the window plus 20 ms. Nothing shows their cost before the first is applied. That is the loss in the row of 500 connections: the shard stalls once, for 1.2 s.
+  After 200 commands of 10 ms, no cheap call of the next 2.5 s succeeded. A limit on the count would have to apply to cheap bursts too, and cost each of them several commits; that was not built.
+  Test: `CheapCallsSucceedAfterAFirstBurstOfSlowCommands`.
 - Each socket may have one operation in the log, so a cheap call can wait for one slow operation per socket, more than once. With eight threads and queries of 10 ms, its median was 350 ms; with one thread, 15 ms.
-- Commands of 100 ms at three times the capacity, beside cheap calls, reach only 65% of it with a timeout of 1 s, and a quarter of the cheap calls end as `unknown`.
+- Beside commands of 100 ms at three times the capacity, 28 to 41% of the cheap calls with a timeout of 1 s fail, nearly all by refusal. The commit latency includes the backups' time for those commands, so the window exceeds a quarter of the timeout.
+  Test: `CheapCallsSucceedBesideAnOverloadOfLongCommands`. Two limits on the window were tried, in simulated runs of 10 s with 1, 20 and 200 slow connections:
+
+  | Window | Goodput | Cheap calls that fail | Why not |
+  |---|---|---|---|
+  | As it is | 98 to 101% | 28 to 33% | |
+  | At most 200 ms | 101 to 102% | Under 1% | Only one longer command fits, so commands of 200 ms reach 40% of the capacity instead of 64%. It would also limit a shard with slow commits |
+  | The commit latency plus at most 20 ms | 72 to 91% | Under 1% | The goodput, and more `unknown` calls beside commands of 200 ms |
 - Sessions that share a connection share its turn.
