@@ -8,4 +8,8 @@ that shared backlog exceeded a quarter of its remaining time, so only the calls 
 
 **Fix.** [Fair admission](../fair-admission.md). The backlog now waits before the log, where other connections overtake it. Both clients of the script have no failure.
 
-**Test.** `BusyLogThreadTest.ClientWithALongTimeoutDoesNotStarveAnother`.
+**That left the other session with 32 slots.** With `batch-client-caps-other-sessions`, a model tester made 20,000 trivial calls/s on it, and 75% failed. Each waits about 6 ms for the work in the log, and a session
+[adds no slots](../commit-slots.md) for a wait that the backlog explains. The backlog that a connection is told is now at most its own outstanding work times the number of waiting connections.
+Equal connections see the same backlog as before. A batch client whose calls all fit into the window makes no connection wait, and still holds others to 32 calls per window.
+
+**Tests.** `BusyLogThreadTest.ClientWithALongTimeoutDoesNotStarveAnother` and `SessionWithCheapCallsAddsSlotsBesideABatchClient`.

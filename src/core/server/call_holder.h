@@ -56,8 +56,9 @@ class CallHolder {
   /// Follows AnswerSignal::raise_signal and request_wake. Only it may call answer_call and abort_call.
   virtual void send_answers() = 0;
   /// Returns how long the layer would need for all held calls of the server, if nothing but its own work
-  /// delayed them. Clients add slots only for a wait that this does not explain.
-  virtual Duration get_backlog() const { return Duration::max(); }
+  /// delayed them. Clients add slots only for a wait that this does not explain. It may leave out the work
+  /// that further calls of the connection would overtake.
+  virtual Duration get_backlog(std::uint64_t /*connection_id*/) const { return Duration::max(); }
   /// A connection that has had a held call has ended, and runs no further call. Unless `is_final`, its client
   /// may still ask another server for the outcomes from `acknowledged_sequence` on. Its held calls still need
   /// answer_call or abort_call.

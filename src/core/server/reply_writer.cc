@@ -19,12 +19,13 @@ constexpr double kIncastHoldFraction = 1.0 / 16;
 constexpr std::uint64_t kMaxDatagramsPerPoll = 4;
 
 /// Returns the part of `hold_duration` that further calls would not lengthen. The backlog over the hold is
-/// the utilization of `holder`, which has no queue below a half (journal/commit-slots.md).
-Duration compute_commit_duration(const CallHolder* holder, Duration hold_duration) {
+/// the utilization of the holder, which has no queue below a half (journal/commit-slots.md).
+Duration compute_commit_duration(const HeldCallState& calls, Duration hold_duration) {
   // A shorter one would not change a session's slots.
   constexpr Duration kMinCommitDuration = std::chrono::microseconds(50);
-  if (holder == nullptr || hold_duration < kMinCommitDuration) return Duration::zero();
-  return std::min(hold_duration, 2 * (hold_duration - std::min(holder->get_backlog(), hold_duration)));
+  if (calls.holder == nullptr || hold_duration < kMinCommitDuration) return Duration::zero();
+  const Duration backlog = calls.holder->get_backlog(calls.connection_id);
+  return std::min(hold_duration, 2 * (hold_duration - std::min(backlog, hold_duration)));
 }
 
 }  // namespace
@@ -136,8 +137,7 @@ bool ReplyWriter::write_queued_acks(AckQueue& acks, const PacketAck& current_ack
     const PacketAck ack = acks.take_ready_ack();
     const bool is_held = ack.hold_time != TimePoint::max();
     const Duration commit_duration =
-        is_held ? compute_commit_duration(connection_->held_calls->holder, now - ack.hold_time)
-                : Duration::zero();
+        is_held ? compute_commit_duration(*connection_->held_calls, now - ack.hold_time) : Duration::zero();
     reserve_bytes((commit_duration > Duration::zero() ? 2 : 1) * kFrameBytes<HoldFrame>);
     if (commit_duration > Duration::zero()) write_hold_frame(now - commit_duration);
     if (is_held) write_hold_frame(ack.hold_time);

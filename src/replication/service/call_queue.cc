@@ -308,9 +308,15 @@ void CallQueue::refuse_outdated_call(const WaitingCall& call) {
                       [this](ServerCall refused_call) { context_.serving.refuse_call(refused_call); });
 }
 
-Duration CallQueue::get_backlog() const {
-  return context_.serving.get_backlog() +
-         Duration(context_.serving.get_queue_totals().expected_time.load(std::memory_order_relaxed));
+// A connection that needs less than the waiting ones overtakes them, so their queue must not limit its slots.
+Duration CallQueue::get_backlog(std::uint64_t connection_id) const {
+  const FairQueueTotals& totals = context_.serving.get_queue_totals();
+  const Duration backlog =
+      context_.serving.get_backlog() + Duration(totals.expected_time.load(std::memory_order_relaxed));
+  const std::int64_t connection_count = totals.connection_count.load(std::memory_order_relaxed);
+  if (connection_count == 0 || context_.serving.is_rate_high()) return backlog;
+  const Duration own_time = waiting_calls_.find_outstanding_time(connection_id).value_or(charged_time_);
+  return std::min(backlog, own_time * (connection_count + 1));
 }
 
 void CallQueue::submit_open(ServerCall& call) {

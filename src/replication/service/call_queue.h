@@ -47,7 +47,7 @@ class CallQueue final : public crpc::detail::CallHolder {
 
   void finish_batch() override;
   void send_answers() override;
-  Duration get_backlog() const override;
+  Duration get_backlog(std::uint64_t connection_id) const override;
   void handle_connection_end(std::uint64_t connection_id, bool is_final,
                              std::uint64_t acknowledged_sequence) override;
 

@@ -34,6 +34,12 @@ Duration FairQueue::estimate_wait(std::uint64_t connection_id) const {
                   Duration(totals_.expected_time.load(std::memory_order_relaxed)));
 }
 
+std::optional<Duration> FairQueue::find_outstanding_time(std::uint64_t connection_id) const {
+  const auto entry = connections_.find(connection_id);
+  if (entry == connections_.end()) return std::nullopt;
+  return entry->second.counted_time + entry->second.turn_time;
+}
+
 void FairQueue::update_connection(std::uint64_t connection_id, Connection& connection) {
   const Duration counted_time =
       get_expected_time(connection) * static_cast<Duration::rep>(connection.calls.size());
@@ -96,6 +102,8 @@ void FairQueue::start_turn(const Turn& turn, Duration charged_time) {
 
 void FairQueue::finish_turn(const Turn& turn, Duration charged_time, Duration work_time) {
   charge_time(turn, work_time - charged_time);
+  if (const auto entry = connections_.find(turn.connection_id); entry != connections_.end())
+    entry->second.turn_time = work_time;
   if (!turn.is_round_robin)
     round_robin_excess_ -= std::min(round_robin_excess_, work_time / kFairToRoundRobinRatio);
 }

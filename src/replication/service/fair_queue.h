@@ -63,6 +63,8 @@ class FairQueue {
   void set_default_call_time(Duration call_time) { default_call_time_ = call_time; }
   /// Returns the time of the waiting calls, on all sockets, that would precede a new one of the connection.
   Duration estimate_wait(std::uint64_t connection_id) const;
+  /// Returns the time of the connection's waiting calls and of its last turn, if it has used the queue.
+  std::optional<Duration> find_outstanding_time(std::uint64_t connection_id) const;
 
   void add_call(WaitingCall call, TimePoint now);
   /// Selects the connection that has had the least time, or no turn for longest. Requires a waiting call.
@@ -98,6 +100,8 @@ class FairQueue {
     /// Those of its last two turns, or zero.
     Duration call_time{};
     Duration previous_call_time{};
+    /// That of all calls of its last turn.
+    Duration turn_time{};
     /// On the scale of `fair_time_`.
     Duration used_time{};
     /// Its part of FairQueueTotals::expected_time.

@@ -156,6 +156,18 @@ TEST_F(SaturatedLogThreadTest, SlowConnectionGetsAtMostAnEighthOfTheTimeBeyondIt
   EXPECT_LE(counts->success_count, 200 / 33 + 200 / 8 + 1);
 }
 
+// Each call waits for the window, in which the initial 32 slots carry a third of this rate.
+TEST_F(SaturatedLogThreadTest, SessionWithCheapCallsAddsSlotsBesideABatchClient) {
+  start_load(1, 2000);
+  const auto counts = std::make_shared<CallCounts>();
+  for (int count = 0; count < 40'000; ++count) {
+    start_operation(session_without_load, kAppendMethod, 0us, counts);
+    if (count % 10 == 0) simulation.run_for(500us);
+  }
+  simulation.run_for(100ms);
+  EXPECT_EQ(counts->success_count, 40'000);
+}
+
 TEST_F(FairAdmissionTest, ClientsAreServedDuringABurstOfSlowSubmittedCommands) {
   start_shard();
   const auto submitted_counts = submit_commands(150, 20ms);
