@@ -16,7 +16,7 @@ A primary cannot compare itself with a backup, because the load follows it. So e
 - **One attempt per minute.** If the slowness follows the primary, the successor stays. That is the existing rule for slow commits.
 
 Cut-off clients arrive in the same observation, every 50 ms while there are any. They count only if the primary's main port answers that backup with a delay of under 50 ms, or an overloaded primary would look unreachable.
-A main port that receives nothing at all has [its own rule](bugs/silent-main-port-never-hands-over.md).
+A main port that receives nothing from the backups has [its own rule](bugs/silent-main-port-never-hands-over.md).
 The primary counts its active connections from the first such observation, extrapolates them to a second, and can so decide after 250 ms. In its first minute it stays while 50 connections open per second,
 because the others may only be waiting for their handshakes.
 
@@ -64,4 +64,4 @@ These were measured in virtual time, with the first version's thresholds.
 - A host that is uniformly slow, or loses half of its time in short stalls, keeps its primary. So the tail of a short load stays.
 - Nothing measures the successor's spare capacity, only whether it is late now.
 - Slow commits and a hung disk keep their own rule in `Departures`: small pings show neither a disk nor a path that drops large datagrams.
-- A backup of 0.2.0 sends no observations, so a newer primary hands over for cut-off clients only to a newer backup, unless no client reaches it, and for slowness only if both are newer.
+- A backup of 0.2.0 sends no observations, so a newer primary needs the slower rule for silent ports to hand over to it for cut-off clients, and hands over for slowness only if both are newer.

@@ -120,6 +120,10 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [The backoff of a standby connection delayed the application's own calls](standby-backoff-delays-application-calls.md)
 - [Two handover rules undid each other every 6 s](handover-rules-alternate.md)
 - [A primary whose main port was silent kept its role for ever](silent-main-port-never-hands-over.md)
+- [One client kept a primary that no other reached](one-client-keeps-blocked-primary.md)
+- [A distant replica gains and loses the role twice a second](distant-primary-alternates.md)
+- [Callers of ordinary methods do not count as clients that reach the primary](ordinary-callers-do-not-count.md)
+- [The status of a serving shard suggested a recovery](cut-off-replica-suggests-recovery.md)
 - [A primary that no client reached kept choosing a backup that could not take over](handover-ignores-eligible-backup.md)
 - [A handover during an outage of the store deposed a primary in favour of a dead backup](store-outage-handover-strands-primary.md)
 - [An active client never learned of backups that had moved with their data directories](client-misses-moved-directories.md)

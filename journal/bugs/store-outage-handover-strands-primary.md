@@ -5,12 +5,13 @@ After etcd resumed, the shard was down until `crpc shard recover`, although its 
 
 **Cause.** A primary that lacks the store for a change of members hands over, in case it alone lacks it. The successor sent its swap at once. That waited in etcd's socket, and landed after its sender's death.
 
-**Fix.** A successor sends the swap only if the store has answered it within 20 election timeouts, and otherwise reads first. The primary asks only after 40.
+**Fix.** A successor reads first, and sends the swap only once the store has answered after the primary's request. My first fix accepted a reply from the last 20 election timeouts, so a drain or a transfer
+in the first second of an outage still sent its swap. The successor remembers the request for 20 election timeouts, because the primary's own expires after ten, and a slow store would otherwise prevent every handover.
 
 The primary also asked the same backup again and again, although that one alone lacked the store. It now turns to the other when a request expires.
 
-**Cost.** In a service of over 100 shards, which reads less often, a handover can take one more round trip to the store. The old primary serves meanwhile.
+**Cost.** A handover takes one more round trip to the store. The old primary serves meanwhile.
 
-**What remains.** A drain or a transfer in the first second of an outage still sends its swap.
+**What remains.** An outage can begin between the read and the swap, as during any takeover.
 
-**Tests.** `StoreErrorTest.SuccessorSendsNoSwapDuringAnOutageOfTheWholeStore` and `PrimaryThatLeavesTurnsToTheBackupThatHasTheStore`.
+**Tests.** `StoreErrorTest.SuccessorSendsNoSwapDuringAnOutageOfTheWholeStore` and the three after it.

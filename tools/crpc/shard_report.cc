@@ -30,6 +30,22 @@ std::string_view get_role_name(const ReplicaReport& replica) {
   return replica.status ? to_string(replica.status->role) : "unreachable";
 }
 
+/// Returns ReplicaStatus::reason. A replica that is cut off takes the others for dead, and its advice to
+/// recover the shard is wrong while a primary serves.
+std::string explain_refusal(const ShardReport& report, const ReplicaReport& replica) {
+  const ReplicaStatus& status = *replica.status;
+  const ReplicaReport* primary = report.find_primary();
+  const std::optional<BackupStatus> progress = find_progress(report, replica);
+  if (primary == nullptr || primary == &replica || (progress && progress->is_responding) ||
+      status.role == ReplicaRole::kFailed || status.reason == status.store_error ||
+      status.reason.find("crpc shard recover") == std::string::npos)
+    return status.reason;
+  return fmt::format("it has no contact with the primary {}, which serves{}", primary->address.to_string(),
+                     primary->address.is_ipv4() == replica.address.is_ipv4()
+                         ? ""
+                         : "; their IP versions differ, so all replicas of the shard must listen on [::]");
+}
+
 Json describe_replica(const ShardReport& report, const ReplicaReport& replica) {
   Json description{{"address", replica.address.to_string()},
                    {"role", get_role_name(replica)},
@@ -48,7 +64,7 @@ Json describe_replica(const ShardReport& report, const ReplicaReport& replica) {
                       {"commit_index", status.commit_index},
                       {"applied_index", status.applied_index},
                       {"election_timeout_ms", status.election_timeout_ms}});
-  if (!status.reason.empty()) description["reason"] = status.reason;
+  if (!status.reason.empty()) description["reason"] = explain_refusal(report, replica);
   if (!status.store_error.empty()) description["store_error"] = status.store_error;
   if (!status.reported_loss.empty()) description["reported_loss"] = status.reported_loss;
   return description;
@@ -75,7 +91,7 @@ void print_shard_problems(const ShardReport& report) {
     // Without a primary, the shard's reason above stands for those of its replicas.
     if (replica.status->role == ReplicaRole::kFailed ||
         (report.find_primary() != nullptr && replica.status->reason != replica.status->store_error))
-      print_problem(replica.status->reason);
+      print_problem(explain_refusal(report, replica));
     print_problem(replica.status->store_error);
     print_problem(replica.status->reported_loss);
   }

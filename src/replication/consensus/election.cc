@@ -12,10 +12,10 @@ namespace {
 constexpr LogIndex kMaxPreferredFetchCount = 64;
 /// A process that is stopping gives a creation this many election timeouts to land.
 constexpr int kCreationTimeouts = 4;
-/// A successor needs a reply of the store within this many election timeouts, which is the interval of its
-/// reads in a small service. A primary that lacks the store asks only after twice as many.
-constexpr int kMaxStoreSilenceTimeouts = 20;
-constexpr int kStoreReadTimeouts = 5;
+/// A successor waits for the store for this many election timeouts after the primary's last request, so that
+/// a slow store does not prevent a handover.
+constexpr int kHandoverLifetimeTimeouts = 20;
+constexpr int kStoreReadTimeouts = 2;
 
 }  // namespace
 
@@ -63,6 +63,7 @@ std::vector<Member> Election::list_short_logs(const ShardRecord& record) const {
 void Election::start_epoch() { votes_.clear(); }
 
 void Election::handle_tick() {
+  if (handover_) continue_handover();
   const ShardRecord* record = records_.get_record();
   const Duration timeout = process_.get_election_timeout();
   // An operator's recovery finds a former member by its requests, so stalls do not postpone the first one.
@@ -95,12 +96,23 @@ void Election::handle_vote(const MessageHeader& header, VoteResponse response, b
   }
 }
 
-// A swap that waits in a hung store may land after this process has died, and would then depose the primary.
 void Election::handle_handover() {
+  if (!handover_ || handover_->epoch != process_.get_epoch())
+    handover_ = {process_.get_epoch(), process_.now};
+  handover_->last_request_time = process_.now;
+  continue_handover();
+}
+
+// A swap that waits in a hung store may land after this process has died, and would then depose the primary.
+// So each one needs a new reply of the store.
+void Election::continue_handover() {
   const ShardRecord* record = find_eligible_record();
-  if (record == nullptr) return;
   const Duration timeout = process_.options.election_timeout;
-  if (records_.has_answered_within(kMaxStoreSilenceTimeouts * timeout)) {
+  if (record == nullptr || record->epoch != handover_->epoch ||
+      process_.now - handover_->last_request_time > kHandoverLifetimeTimeouts * timeout) {
+    handover_.reset();
+  } else if (records_.has_answered_since(handover_->first_request_time)) {
+    handover_.reset();
     claim_next_epoch(*record, record->members);
   } else if (process_.now >= next_read_time_) {
     next_read_time_ = process_.now + kStoreReadTimeouts * timeout;

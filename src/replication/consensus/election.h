@@ -53,12 +53,18 @@ class Election {
     std::uint64_t revision = 0;
     RunTime time{};
   };
+  struct PendingHandover {
+    Epoch epoch = 0;
+    RunTime first_request_time{};
+    RunTime last_request_time{};
+  };
 
   Duration get_silence() const { return process_.now - process_.primary_heard_time; }
   bool is_standby(bool is_applying) const;
   bool is_recent(const Vote& vote) const;
   /// Returns the current record if this process may lead its next epoch, and otherwise null.
   const ShardRecord* find_eligible_record() const;
+  void continue_handover();
   void try_creation(const ShardRecord& record);
   void try_takeover(const ShardRecord& record, bool is_applying);
   void claim_next_epoch(const ShardRecord& record, const MemberSet& members);
@@ -72,6 +78,8 @@ class Election {
   RunTime next_request_time_{};
   /// When a quorum first agreed, if that was after the primary was last heard.
   RunTime quorum_time_{};
+  /// The primary's request to take over, until the store has answered.
+  std::optional<PendingHandover> handover_;
   RunTime next_read_time_{};
   /// The last record whose creation this process has agreed to.
   CreationVote creation_vote_;

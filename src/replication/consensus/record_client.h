@@ -51,6 +51,7 @@ class RecordClient {
   bool has_answered_within(Duration max_age) const {
     return reply_time_ && process_.now - *reply_time_ < max_age;
   }
+  bool has_answered_since(RunTime time) const { return reply_time_ && *reply_time_ >= time; }
   /// Returns true if get_record() has changed.
   bool handle_reply(StoreRequestId id, const StoreReply& reply);
   void poll();

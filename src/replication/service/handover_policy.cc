@@ -13,6 +13,10 @@ constexpr Duration kReportLifetime = std::chrono::milliseconds(1400);
 constexpr Duration kMaxSilence = std::chrono::milliseconds(1500);
 /// After a handover for silence or slowness. A long handler follows the primary, so a shorter one stays.
 constexpr Duration kMaxRepeatedSilence = std::chrono::seconds(10);
+/// Of one thread's time, in polls and in slow handlers. A poll counts only once it ends, and one with slow
+/// handlers can take seconds.
+constexpr double kMinSaturatedBusyShare = 0.75;
+constexpr double kMinSaturatedHandlerShare = 0.33;
 /// Longer than the watch of a client that has just reached the primary again.
 constexpr Duration kMinCutOffInterval = std::chrono::milliseconds(250);
 /// A client that has calls sends one within this time.
@@ -79,26 +83,47 @@ const HandoverPolicy::ReceivedObservation* HandoverPolicy::select_successor(
   return best != observations.end() && best->second.observation.cut_off_count > 0 ? &best->second : nullptr;
 }
 
-// A saturated primary still receives operations, openings or observations, or finishes the slow handlers that
-// delay them.
+HandoverPolicy::ServerLoad HandoverPolicy::get_server_load(TimePoint now) const {
+  const Statistics statistics = server_.get_statistics();
+  return {now, Duration(static_cast<Duration::rep>(statistics.loop_busy_nanoseconds)),
+          Duration(static_cast<Duration::rep>(statistics.slow_handler_nanoseconds))};
+}
+
+bool HandoverPolicy::is_server_saturated(const ServerLoad& start_load, TimePoint now) const {
+  const ServerLoad load = get_server_load(now);
+  const Duration duration = now - start_load.time;
+  return load.busy_time - start_load.busy_time > kMinSaturatedBusyShare * duration ||
+         load.slow_handler_time - start_load.slow_handler_time > kMinSaturatedHandlerShare * duration;
+}
+
+bool HandoverPolicy::are_clients_reconnecting(double open_rate, TimePoint now) const {
+  return now - epoch_start_time_ < kMaxReconnectionTime && open_rate >= kMinReconnectionRate;
+}
+
+// A thread that is blocked finishes no work, so it does not count as saturated.
 void HandoverPolicy::check_main_port(TimePoint now, std::uint64_t open_count) {
   const ReceivedObservation* const best = select_successor(reports_);
   if (best == nullptr) return silence_.reset();
-  const std::uint64_t progress_count = open_count + server_.get_statistics().slow_handlers;
-  if (!silence_ || silence_->start_progress_count != progress_count ||
-      serving_.get_active_connection_count() > 0) {
-    silence_ = {now, progress_count};
+  if (!silence_) {
+    silence_ = {get_server_load(now), open_count};
     return serving_.restart_active_connection_count();
   }
-  const Duration duration = now - silence_->start_time;
+  const Duration duration = now - silence_->start_load.time;
   if (duration < (consensus_.has_slow_predecessor() ? kMaxRepeatedSilence : kMaxSilence)) return;
+  const SilentInterval interval = *std::exchange(silence_, std::nullopt);
+  const std::uint64_t new_count = open_count - interval.start_open_count;
+  const std::uint64_t active_count = std::max(serving_.get_active_connection_count(), new_count);
+  const double open_rate = static_cast<double>(new_count) / std::chrono::duration<double>(duration).count();
+  if (active_count >= best->observation.cut_off_count || are_clients_reconnecting(open_rate, now) ||
+      is_server_saturated(interval.start_load, now))
+    return;
   const Address successor = best->observation.observer;
   hand_over(
       successor, true,
-      fmt::format(
-          "the main port of this primary has received nothing for {} ms, because it is blocked or its "
-          "server threads are, and {} clients reach only {}",
-          duration / std::chrono::milliseconds(1), best->observation.cut_off_count, successor.to_string()),
+      fmt::format("the main port of this primary has received nothing from the backups for {} ms, because "
+                  "it is blocked or its server threads are; {} clients reach it, but {} others reach only {}",
+                  duration / std::chrono::milliseconds(1), active_count, best->observation.cut_off_count,
+                  successor.to_string()),
       now);
 }
 
@@ -116,16 +141,14 @@ void HandoverPolicy::check_cut_off_clients(TimePoint now, std::uint64_t open_cou
   const auto get_rate = [&](std::uint64_t count) {
     return static_cast<double>(count) * (1.0 * kMaxCutOffInterval / duration);
   };
-  const bool are_clients_reconnecting =
-      now - epoch_start_time_ < kMaxReconnectionTime &&
-      get_rate(open_count - interval_->start_open_count) >= kMinReconnectionRate;
+  const double open_rate = get_rate(open_count - interval_->start_open_count);
   const bool is_majority = get_rate(active_count) < static_cast<double>(cut_off_count) &&
                            cut_off_count > interval_->previous_active_count;
   if (duration == kMaxCutOffInterval) {
     interval_ = {now, open_count, active_count};
     serving_.restart_active_connection_count();
   }
-  if (are_clients_reconnecting || !is_majority) return;
+  if (are_clients_reconnecting(open_rate, now) || !is_majority) return;
   const Address successor = best->observation.observer;
   hand_over(successor, false,
             fmt::format("{} clients reach this primary, but {} others reach only {}", active_count,

@@ -11,8 +11,8 @@
 namespace crpc::replication::detail {
 
 /// Makes a primary hand over to a backup that would serve the clients much better, as the backups observe it:
-/// most clients reach only that one, nothing reaches this primary's main port, or this primary's host or link
-/// is slow and that one's is not. See journal/choosing-the-primary.md.
+/// most clients reach only that one, no backup reaches this primary's main port, or this primary's host or
+/// link is slow and that one's is not. See journal/choosing-the-primary.md.
 class HandoverPolicy {
  public:
   /// The references outlive this object.
@@ -39,11 +39,16 @@ class HandoverPolicy {
     /// Of the interval that it continues.
     std::uint64_t previous_active_count = 0;
   };
-  /// An interval in which a backup had cut-off clients, and nothing has arrived on the main port.
+  /// The totals of the server threads at one time.
+  struct ServerLoad {
+    TimePoint time;
+    Duration busy_time;
+    Duration slow_handler_time;
+  };
+  /// An interval in which a backup had cut-off clients, and no observation has arrived on the main port.
   struct SilentInterval {
-    TimePoint start_time;
-    /// Openings and slow handlers that had finished by then.
-    std::uint64_t start_progress_count = 0;
+    ServerLoad start_load;
+    std::uint64_t start_open_count = 0;
   };
   struct WorkSample {
     TimePoint time;
@@ -55,6 +60,11 @@ class HandoverPolicy {
   /// Returns the backup with the most cut-off clients, and prefers one that can take over. Returns null if no
   /// backup has any.
   const ReceivedObservation* select_successor(const Observations& observations) const;
+  ServerLoad get_server_load(TimePoint now) const;
+  /// Whether the server threads have had enough work since `start_load` to delay or drop datagrams.
+  bool is_server_saturated(const ServerLoad& start_load, TimePoint now) const;
+  /// `open_rate` is in connections per second.
+  bool are_clients_reconnecting(double open_rate, TimePoint now) const;
   void check_main_port(TimePoint now, std::uint64_t open_count);
   void check_cut_off_clients(TimePoint now, std::uint64_t open_count);
   void check_slowness(TimePoint now);

@@ -6,6 +6,9 @@
 
 namespace crpc::replication::detail {
 
+/// Rounds with a silent main port after which a backup counts as unreachable.
+constexpr int kUnreachableRoundCount = 3;
+
 static auto tie_fields(FieldOrder, ChecksumMark& value) { return std::tie(value.index, value.checksum); }
 static auto tie_fields(FieldOrder, ReleaseProfile& value) {
   return std::tie(value.member_id, value.max_entry_version, value.methods, value.release_id);
@@ -169,18 +172,31 @@ void PeerMonitor::compare_with_primary() {
 
 // A request for a report takes the way of a client's. A member that was down may answer the first one late.
 void PeerMonitor::check_main_ports() {
-  for (auto& [id, link] : links_) {
+  for (const Member& member : releases_.get_members()) {
+    Link& link = links_[member.id];
     if (link.unanswered_count == 0) continue;
-    const bool is_down = std::ranges::any_of(
-        consensus_.get_status().peers,
-        [id = id](const PeerStatus& peer) { return peer.process.id == id && !peer.is_responding; });
-    link.is_main_port_silent = !std::exchange(link.was_down, is_down) && !is_down;
+    const bool is_down = std::ranges::any_of(consensus_.get_status().peers, [&](const PeerStatus& peer) {
+      return peer.process.id == member.id && !peer.is_responding;
+    });
+    const bool is_silent = !std::exchange(link.was_down, is_down) && !is_down &&
+                           consensus_.get_role() == ConsensusRole::kPrimary;
+    link.silent_round_count = is_silent ? link.silent_round_count + 1 : 0;
+    if (link.silent_round_count != kUnreachableRoundCount) continue;
+    log_warning_(
+        fmt::format("the backup at {} replicates, but its main port does not answer, so it could not "
+                    "serve clients",
+                    member.address.to_string()));
   }
+}
+
+bool PeerMonitor::has_unreachable_backup() const {
+  return std::ranges::any_of(
+      links_, [](const auto& entry) { return entry.second.silent_round_count >= kUnreachableRoundCount; });
 }
 
 bool PeerMonitor::has_silent_main_port(MemberId id) const {
   const auto link = links_.find(id);
-  return link != links_.end() && link->second.is_main_port_silent;
+  return link != links_.end() && link->second.silent_round_count > 0;
 }
 
 void PeerMonitor::check_backup_link() {

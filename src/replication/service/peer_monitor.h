@@ -62,6 +62,8 @@ class PeerMonitor {
   bool has_silent_main_port(MemberId id) const;
   /// True on a primary whose backups report each other as silent, so that neither could take over.
   bool are_backups_partitioned() const { return are_backups_partitioned_; }
+  /// True on a primary if the main port of a backup has been silent for seconds, so that it could not serve.
+  bool has_unreachable_backup() const;
 
  private:
   void request_reports();
@@ -105,7 +107,8 @@ class PeerMonitor {
     Duration election_timeout{};
     /// It did not respond to this primary at the start of the round.
     bool was_down = false;
-    bool is_main_port_silent = false;
+    /// Consecutive rounds in which it has responded to the log's requests, but not on its main port.
+    int silent_round_count = 0;
   };
   /// To the other members.
   std::map<MemberId, Link> links_;

@@ -67,32 +67,34 @@ bool StatusPublisher::publish_status(const ReplicatedState* state, const std::st
   next_time_ = now + kPublishInterval;
   const ConsensusStatus source = consensus_.get_status();
   const bool has_failed = !failure.empty();
-  ReplicaStatus status{.address = status_.address,
-                       .shard_index = status_.shard_index,
-                       .role = has_failed ? ReplicaRole::kFailed : convert_role(source),
-                       .epoch = source.epoch,
-                       .primary = has_failed ? std::nullopt : source.primary,
-                       .is_ready = source.is_ready && !has_failed,
-                       // Between two turns, the period can be that of an earlier epoch.
-                       .is_serving = serving_.get_period() != kNotServing && consensus_.is_serving(),
-                       .is_healthy = source.is_healthy && !has_failed && !monitor_.are_backups_partitioned(),
-                       .reason = has_failed ? failure : source.refusal_reason,
-                       .store_error = source.store_error,
-                       .last_epoch = source.last_position.epoch,
-                       .last_index = source.last_position.index,
-                       .commit_index = source.commit_index,
-                       .applied_index = source.applied_index,
-                       .has_state = source.has_state,
-                       .result_checksum = state != nullptr ? state->get_checksum() : status_.result_checksum,
-                       .backups = has_failed ? std::vector<BackupStatus>() : list_backups(source),
-                       .cluster_id = source.cluster_id,
-                       .record = source.record,
-                       .recent_peers = source.recent_peers,
-                       .known_commit_index = source.known_commit_index,
-                       .member_id = source.self.id,
-                       .directory_id = source.self.directory_id,
-                       .election_timeout_ms = static_cast<std::uint32_t>(source.election_timeout /
-                                                                         std::chrono::milliseconds(1))};
+  ReplicaStatus status{
+      .address = status_.address,
+      .shard_index = status_.shard_index,
+      .role = has_failed ? ReplicaRole::kFailed : convert_role(source),
+      .epoch = source.epoch,
+      .primary = has_failed ? std::nullopt : source.primary,
+      .is_ready = source.is_ready && !has_failed,
+      // Between two turns, the period can be that of an earlier epoch.
+      .is_serving = serving_.get_period() != kNotServing && consensus_.is_serving(),
+      .is_healthy = source.is_healthy && !has_failed && !monitor_.are_backups_partitioned() &&
+                    !monitor_.has_unreachable_backup(),
+      .reason = has_failed ? failure : source.refusal_reason,
+      .store_error = source.store_error,
+      .last_epoch = source.last_position.epoch,
+      .last_index = source.last_position.index,
+      .commit_index = source.commit_index,
+      .applied_index = source.applied_index,
+      .has_state = source.has_state,
+      .result_checksum = state != nullptr ? state->get_checksum() : status_.result_checksum,
+      .backups = has_failed ? std::vector<BackupStatus>() : list_backups(source),
+      .cluster_id = source.cluster_id,
+      .record = source.record,
+      .recent_peers = source.recent_peers,
+      .known_commit_index = source.known_commit_index,
+      .member_id = source.self.id,
+      .directory_id = source.self.directory_id,
+      .election_timeout_ms =
+          static_cast<std::uint32_t>(source.election_timeout / std::chrono::milliseconds(1))};
   if (source.epoch > 0) serving_.set_history({consensus_.get_cluster_id(), source.epoch});
   if (state != nullptr) reported_loss_ = state->get_reported_loss();
   if (get_recovery_generation(reported_loss_.epoch) >= get_recovery_generation(source.epoch))

@@ -1,3 +1,4 @@
+#include "crpc/endpoint.h"
 #include "crpc/replication/recovery.h"
 #include "process/operations/shard_fixture.h"
 
@@ -107,6 +108,28 @@ TEST_F(ShardCommandsTest, ReplaceMovesADeadBackupALiveOneAndThePrimary) {
     replicas.erase(addresses[index]);
   }
   EXPECT_EQ(count_updates(), update_count);
+}
+
+// See journal/bugs/cut-off-replica-suggests-recovery.md.
+TEST_F(ShardCommandsTest, StatusSuggestsNoRecoveryForAJoinerOfAnotherIpVersion) {
+  std::optional<Endpoint> port_owner;
+  try {
+    port_owner.emplace(EndpointOptions{.listen = "[::1]:0",
+                                       .credentials = ClusterKey::generate(),
+                                       .service_name = ServiceName::make_unnamed()});
+  } catch (const Error& error) {
+    GTEST_SKIP() << error.what();
+  }
+  const std::string ipv6_address = port_owner->get_local_address().to_string();
+  start_shard();
+  ASSERT_EQ(run_tool("shard replace", fmt::format("--from {} --to {}", addresses[2], ipv6_address)).exit_code,
+            0);
+  port_owner.reset();
+  start_replica(ipv6_address);
+  wait_for_status([](const auto& shard) {
+    return shard["replicas"][2].value("reason", "").find("their IP versions differ") != std::string::npos;
+  });
+  EXPECT_THAT(run_with_key("cluster status", "").output, ::testing::Not(HasSubstr("shard recover")));
 }
 
 TEST_F(ShardCommandsTest, RecoverContinuesAPrimaryWhoseBackupsWereBothReplaced) {

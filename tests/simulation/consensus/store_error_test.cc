@@ -57,7 +57,7 @@ TEST_F(StoreErrorTest, ChangeOfMembersThatWaitsForTheWholeStoreDelaysNoCommit) {
   expect_convergence();
 }
 
-// See journal/bugs/store-outage-handover-strands-primary.md for these two.
+// See journal/bugs/store-outage-handover-strands-primary.md for these four.
 TEST_F(StoreErrorTest, SuccessorSendsNoSwapDuringAnOutageOfTheWholeStore) {
   start_shard();
   // The new process reads the record, but can join only during the outage.
@@ -78,6 +78,28 @@ TEST_F(StoreErrorTest, SuccessorSendsNoSwapDuringAnOutageOfTheWholeStore) {
   shard->start_process(kC);
   wait_until_healthy();
   EXPECT_EQ(shard->find_primary(), kA);
+}
+
+TEST_F(StoreErrorTest, SuccessorSendsNoSwapAtTheStartOfAnOutage) {
+  start_shard();
+  // A request takes so long that its sender is dead when it lands.
+  shard->get_store().set_faults({.min_delay = seconds(1), .max_delay = seconds(1), .timeout = seconds(3)});
+  ASSERT_EQ(get_consensus(kA).request_handover(get_status(kC).self.address), "");
+  run_for(milliseconds(200));
+  shard->kill_process(kC);
+  run_for(seconds(3));
+  shard->get_store().set_faults({});
+  EXPECT_EQ(get_status(wait_for_primary()).epoch, 1U);
+}
+
+TEST_F(StoreErrorTest, HandoverSucceedsIfTheStoreAnswersAfterTheRequestHasExpired) {
+  start_shard();
+  shard->get_store().set_faults(
+      {.min_delay = milliseconds(400), .max_delay = milliseconds(400), .timeout = seconds(3)});
+  run_for(seconds(2));
+  ASSERT_EQ(get_consensus(kA).request_handover(get_status(kC).self.address), "");
+  run_for(seconds(3));
+  EXPECT_EQ(shard->find_primary(), kC);
 }
 
 TEST_F(StoreErrorTest, PrimaryThatLeavesTurnsToTheBackupThatHasTheStore) {

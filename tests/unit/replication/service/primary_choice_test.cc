@@ -38,6 +38,36 @@ class PrimaryChoiceTest : public StallingHostFixture {
                                                  : crpc::testing::Verdict::kForward;
         });
   }
+  /// Drops the datagrams to the main port of replica 0, except those of `admitted_nodes`.
+  void filter_main_port(const std::vector<crpc::testing::Node*>& admitted_nodes) {
+    simulation.set_send_filter([this, admitted_nodes](const crpc::testing::Datagram& datagram) {
+      const bool is_admitted = std::ranges::any_of(admitted_nodes, [&](const crpc::testing::Node* node) {
+        return datagram.source == node->get_address();
+      });
+      return datagram.destination != get_node(0).get_address() || is_admitted
+                 ? crpc::testing::Verdict::kForward
+                 : crpc::testing::Verdict::kDrop;
+    });
+  }
+  /// Returns once each of `count` new clients has made commands for a second.
+  std::vector<crpc::testing::Node*> add_clients(std::size_t count) {
+    std::vector<crpc::testing::Node*> nodes(count);
+    for (crpc::testing::Node*& node : nodes) start_commands(*(node = &simulation.add_client()), 20);
+    simulation.run_for(1s);
+    return nodes;
+  }
+  /// Makes each replica of the next start_shard answer kOrdinaryMethod inline, after `duration`.
+  void register_ordinary_method(Duration duration) {
+    configure_replica = [this, duration](ListReplica& application) {
+      application.replica.get_server().register_method(kOrdinaryMethod, [this, duration](ServerCall call) {
+        for (std::size_t index = 0; index < kReplicaCount; ++index) {
+          if (Endpoint::get_current() == &get_node(index).get_endpoint())
+            get_node(index).consume_cpu_time(duration, 0);
+        }
+        call.respond(ByteView());
+      });
+    };
+  }
   /// Returns once the drain of replica 0 has ended, and its process too.
   void stop_first_replica() {
     EXPECT_TRUE(get_replica(0).drain(5s)) << log_text;
@@ -45,6 +75,7 @@ class PrimaryChoiceTest : public StallingHostFixture {
   }
 
   static constexpr Duration kLatency = 500us;
+  static constexpr MethodId kOrdinaryMethod = 3;
 };
 
 // See journal/bugs/lossy-primary-never-hands-over.md.
@@ -64,7 +95,7 @@ TEST_F(PrimaryChoiceTest, PrimaryThatNoClientReachesHandsOverWithinTheDefaultTim
   EXPECT_EQ(count_failures(), 0U);
 }
 
-// See journal/bugs/silent-main-port-never-hands-over.md for these seven.
+// See journal/bugs/silent-main-port-never-hands-over.md for these five, and BlockedBackupTest.
 TEST_F(PrimaryChoiceTest, PrimaryWhoseMainPortIsBlockedHandsOver) {
   start_two_clients(200);
   block_main_port(0);
@@ -105,27 +136,50 @@ TEST_F(PrimaryChoiceTest, LongHandlerThatFollowsThePrimaryCausesOneHandover) {
 }
 
 TEST_F(PrimaryChoiceTest, PrimaryThatOnlyFinishesSlowHandlersStays) {
-  constexpr MethodId kSlowMethod = 3;
-  configure_replica = [this](ListReplica& application) {
-    application.replica.get_server().register_method(kSlowMethod, [this](ServerCall call) {
-      get_node(0).consume_cpu_time(20ms, 0);
-      call.respond(ByteView());
-    });
-  };
+  register_ordinary_method(20ms);
   start_shard();
   start_commands(simulation.add_client(), 100);
   simulation.run_for(1s);
   // As a socket that one client's calls have filled.
-  simulation.set_send_filter([this](const crpc::testing::Datagram& datagram) {
-    const bool is_dropped =
-        datagram.destination == get_node(0).get_address() && datagram.source != client->get_address();
-    return is_dropped ? crpc::testing::Verdict::kDrop : crpc::testing::Verdict::kForward;
-  });
+  filter_main_port({client});
   const Session plain_session = open_plain_session(0);
   for (int count = 0; count < 200; ++count) {
-    ASSERT_EQ(call_method(plain_session, kSlowMethod), "");
+    ASSERT_EQ(call_method(plain_session, kOrdinaryMethod), "");
     simulation.run_for(20ms);
   }
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
+}
+
+// See journal/bugs/one-client-keeps-blocked-primary.md for these three.
+TEST_F(PrimaryChoiceTest, PrimaryWhoseMainPortAdmitsOnlyAMinorityHandsOver) {
+  start_shard();
+  const std::vector<crpc::testing::Node*> nodes = add_clients(11);
+  filter_main_port({nodes.front()});
+  simulation.run_for(3s);
+  EXPECT_GT(measure_goodput(3s), 190);
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, PrimaryWhoseMainPortAdmitsAMajorityStays) {
+  start_shard();
+  const std::vector<crpc::testing::Node*> nodes = add_clients(11);
+  filter_main_port({nodes.begin(), nodes.begin() + 6});
+  simulation.run_for(8s);
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, PrimaryThatOneClientSaturatesStays) {
+  options.hardware = {.cpu_per_datagram = 200us, .cpu_per_sent_datagram = 200us};
+  register_ordinary_method(500us);
+  start_shard();
+  add_clients(10);
+  // As a socket that one client's calls have filled.
+  filter_main_port({client});
+  streams
+      .emplace_back(simulation, open_plain_session(0),
+                    crpc::testing::CallShape{.response_bytes = 0, .method = kOrdinaryMethod})
+      .start_closed_loop(64);
+  EXPECT_GT(measure_goodput(6s), 1000);
   EXPECT_EQ(get_epoch(), 1U) << log_text;
 }
 
@@ -139,6 +193,18 @@ TEST_P(BlockedBackupTest, DrainChoosesTheOtherBackup) {
   measure_goodput(2s);
   EXPECT_EQ(get_epoch(), 2U) << log_text;
   EXPECT_EQ(count_failures(), 0U);
+}
+
+TEST_P(BlockedBackupTest, ShardIsNotHealthyUntilThePortAnswersAgain) {
+  start_two_clients(200);
+  block_main_port(GetParam());
+  simulation.run_for(5s);
+  EXPECT_FALSE(get_replica(0).get_status().is_healthy);
+  EXPECT_THAT(log_text, HasSubstr("replicates, but its main port does not answer"));
+  simulation.set_send_filter({});
+  simulation.run_for(3s);
+  EXPECT_TRUE(get_replica(0).get_status().is_healthy);
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
 }
 
 TEST_P(BlockedBackupTest, ShardRecoversFromADrainJustAfterTheFault) {
@@ -218,6 +284,14 @@ TEST_F(PrimaryChoiceTest, LossyPrimaryThatAloneIsReachableHandsOverOnlyOnce) {
   simulation.run_for(20s);
   EXPECT_EQ(wait_for_primary(), 0U);
   EXPECT_EQ(get_epoch(), 3U) << log_text;
+}
+
+// See journal/bugs/distant-primary-alternates.md.
+TEST_F(PrimaryChoiceTest, LongerElectionTimeoutLetsADistantReplicaKeepTheRole) {
+  options.replica.election_timeout = 150ms;
+  start_distant_primary();
+  EXPECT_GT(measure_goodput(20s), 180);
+  EXPECT_LE(get_epoch(), 3U) << log_text;
 }
 
 TEST_F(PrimaryChoiceTest, LossOnEveryLinkCausesNoHandover) {

@@ -35,6 +35,17 @@ class StallingHostFixture : public ShardLoadFixture {
           .start_open_loop(node, calls_per_second / client_count, random);
     }
   }
+  /// Gives replica 0 a round trip of 56 ms to the others, and a client that reaches only it.
+  void start_distant_primary() {
+    start_shard();
+    start_commands(*client, 200);
+    simulation.run_for(600ms);
+    for (const std::size_t index : {1, 2}) {
+      simulation.partition_nodes(*client, get_node(index));
+      simulation.set_link(get_node(index), get_node(0), {.latency = 28ms});
+      simulation.set_link(get_node(0), get_node(index), {.latency = 28ms});
+    }
+  }
 
   void pause_replica(std::size_t index, Duration duration) {
     get_node(index).pause();
