@@ -22,6 +22,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Lagging backups stopped checkpoints](lag-stops-checkpoints.md)
 - [Consecutive checkpoints added up the backups' backlog](checkpoints-accumulate-backlog.md)
 - [A backup that caught up was sent more entries than it could keep](catch-up-overruns-backup.md)
+- [Open: a backup behind a slow link](slow-backup-link.md)
 - [A replica in a restart loop stopped the others' checkpoints](restart-loop-starves-checkpoints.md)
 - [A backup's unapplied commands prolong a takeover](slow-backups-prolong-takeover.md)
 - [A backup's backlog of slow commands blocks cheap calls](throttle-blocks-cheap-calls.md)

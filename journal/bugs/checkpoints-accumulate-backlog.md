@@ -28,3 +28,19 @@ A success that has needed the longer timeout now keeps it. Each primary still ab
 **Results.** No call failed in the first script. In the second, the primary exited after 4 s.
 
 **Tests.** `SlowCheckpointTest`.
+
+## Open: the size of a directory
+
+Calls do not wait for a `write_snapshot` that writes nothing, and a replica's checkpoint can wait for two others and their backlogs.
+These are single runs of the consensus simulator at about a full load, with 200 KB/s and a `max_log_bytes` of 1 MiB. The documented size is 3 MiB.
+
+| `write_snapshot` | Largest directory, before and after the fix | The same if one backup applies half as fast |
+|---|---|---|
+| 0.3 s | 2.6 and 1.2 MiB | 4.0 and 2.7 MiB |
+| 1 s | 5.2 and 2.1 MiB | 6.2 and 3.3 MiB |
+| 3 s | 5.6 and 5.8 MiB | 5.6 and 5.6 MiB |
+
+The fix cost up to 11% of the commits there. With a further quarter of load, the last case rose from 5.4 to 9.2 MiB. Only in that case did a stop still not end within 60 s: in 2 of 36 runs, against 15 before.
+Keeping the size would mean refusing calls during each such snapshot, or giving one snapshot to several recipients.
+
+**Test.** `DirectoryKeepsItsSizeIfWriteSnapshotIsSlow`.

@@ -21,5 +21,8 @@ The last three rows became necessary with the [cancellation that does not block]
 Each failure of the primary as the source doubles these times, up to 64 times. If its chunks do not arrive either, it stops after 10 s instead of the doubled timeout. If its own cancelled snapshot keeps running, it hands over.
 
 **What remains.** The primary refuses calls for as long as its own `write_snapshot` runs before it throws. A backup whose `write_snapshot` always throws writes no checkpoint of its own.
+The expected failures are `PrimaryServesUntilItsWriteSnapshotThrows` and `DirectoryKeepsItsSizeIfWriteSnapshotThrows`.
+
+A `write_snapshot` that hangs leaves `/healthz` at 200. Failing that probe was rejected: the backup still acknowledges entries, and while the third replica is being rebuilt, its restart would cost a shard in memory its majority.
 
 **Tests.** `PrimaryServesAfterWriteSnapshotHasThrown`, and one for each row in `DefaultSnapshotTest`.
