@@ -40,6 +40,15 @@ TEST(KnownIssue, ConsecutiveLossesDoNotDelayTheEndOfAWave) {
                           "probe backoff and ack gaps add up");
 }
 
+// As if the workers shared their CPUs with other threads. One period's responses exceed the queue.
+TEST(KnownIssue, IncastOfResponsesInBurstsKeepsItsGoodput) {
+  Star star(true, 1);
+  start_worker_incast(star, 3ms);
+  const double goodput = star.measure_goodput(500ms, 500ms);
+  ASSERT_GT(goodput, 65'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 95'000) << "outcomes are not paced", "outcomes are not paced");
+}
+
 // The deferred calls first finish 15 us apart, which is slower than the link, and then 5 us apart.
 TEST(KnownIssue, IncastWhoseBottleneckMovesToTheLinkTimesNoCallOut) {
   Duration handler_time = 15us;

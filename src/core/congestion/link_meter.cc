@@ -16,9 +16,6 @@ constexpr double kIncastMeanBytes = 100000;
 constexpr Duration kMinIncastMeanInterval = std::chrono::milliseconds(2);
 /// A lost answer also wastes a part of its request's bytes.
 constexpr double kRepetitionWeight = 1.5;
-/// Above this fraction of lost outcomes in the sent bytes, bursts are taken to overflow a queue. A random
-/// loss of 5% stays below it.
-constexpr double kMinPacingLossRate = 0.125;
 /// Keeps a single lossy flow above kIncastShare.
 constexpr double kMinDeliveredFraction = 0.125;
 
@@ -31,7 +28,6 @@ bool LinkMeter::try_add_report(const LoadReport& report, TimePoint now) {
     start_time_ = report.arrival_time != TimePoint{} ? report.arrival_time : now;
   for (const auto direction : {LoadReport::kReceived, LoadReport::kSent})
     sample_.byte_counts[direction] += report.byte_counts[direction];
-  sample_.lost_bytes += report.lost_bytes;
   // Each sender of an incast needs many rounds to measure the loss of answers, so the mean rate omits it.
   sample_.weighted_rate_sum +=
       std::max(report.weighted_rate_sum - kRepetitionWeight * report.repeated_rate_sum,
@@ -59,7 +55,6 @@ void LinkMeter::update_load(TimePoint now) {
   const std::size_t byte_count = std::max(received_bytes, sent_bytes);
   if (byte_count == 0) {
     rate_codes_.store({}, std::memory_order_relaxed);
-    outcome_pacer_.set_rate_code(0);
     start_time_ = {};
     has_complete_sample_ = false;
     return;
@@ -75,26 +70,13 @@ void LinkMeter::update_load(TimePoint now) {
                     std::memory_order_relaxed);
   if (!is_complete) return;
   has_complete_sample_ = true;
-  update_pacing_rate();
   // Half of a sample stays in the next, and less of it after a pause.
   const int shift = static_cast<int>(std::clamp<Duration::rep>(2 * elapsed / kMaxSampleDuration - 1, 1, 32));
   start_time_ = now - std::min(elapsed, kMaxSampleDuration) / 2;
   for (std::size_t& count : sample_.byte_counts) count >>= shift;
-  sample_.lost_bytes >>= shift;
   sample_.weighted_rate_sum = std::ldexp(sample_.weighted_rate_sum, -shift);
   mean_sample_bytes_ = std::ldexp(mean_sample_bytes_, -shift);
   mean_time_ = now;
-}
-
-// Without an overflow, or in a sample that took kMaxSampleDuration, the total rate may be far below the
-// link's. Pacing at it would only add delay.
-void LinkMeter::update_pacing_rate() {
-  const RateCodes codes = rate_codes_.load(std::memory_order_relaxed);
-  const bool is_incast = std::ranges::max(sample_.byte_counts) >= kSampleBytes &&
-                         decode_rate(codes.mean) < kIncastShare * decode_rate(codes.total);
-  const auto sent_bytes = static_cast<double>(sample_.byte_counts[LoadReport::kSent]);
-  const bool has_overflow = static_cast<double>(sample_.lost_bytes) > kMinPacingLossRate * sent_bytes;
-  outcome_pacer_.set_rate_code(is_incast && (has_overflow || outcome_pacer_.is_enabled()) ? codes.total : 0);
 }
 
 // The senders of an incast overflow the queue until the mean rate has followed them down, and a sample of a

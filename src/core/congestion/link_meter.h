@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "core/congestion/link_load.h"
-#include "core/congestion/outcome_pacer.h"
 
 namespace crpc::detail {
 
@@ -18,8 +17,6 @@ struct LoadReport {
   double weighted_rate_sum = 0;
   /// The part of that which is due to repeated answers.
   double repeated_rate_sum = 0;
-  /// Of the outcomes that a POLL has shown to be lost.
-  std::size_t lost_bytes = 0;
   /// Of the latest packet, or TimePoint{}.
   TimePoint arrival_time;
 };
@@ -38,8 +35,6 @@ class LinkMeter {
     const RateCodes codes = rate_codes_.load(std::memory_order_relaxed);
     return {codes.total, codes.mean, static_cast<std::uint16_t>(now.time_since_epoch() / kLoadClockTick)};
   }
-  /// It has the total rate from the first overflow of an incast until that incast ends.
-  OutcomePacer& get_outcome_pacer() { return outcome_pacer_; }
 
  private:
   struct alignas(2) RateCodes {
@@ -48,13 +43,10 @@ class LinkMeter {
   };
 
   void update_load(TimePoint now);
-  /// Requires a complete sample.
-  void update_pacing_rate();
   void update_incast_mean(TimePoint now);
 
   // Every ack reads this, and it changes rarely.
   alignas(64) std::atomic<RateCodes> rate_codes_{};
-  OutcomePacer outcome_pacer_;
 
   alignas(64) std::mutex mutex_;
   LoadReport sample_;
@@ -82,11 +74,6 @@ class LinkMeterPort {
   /// `byte_count` bytes of a sent packet repeat an answer, whose first copy was probably dropped.
   void record_repetition(std::size_t byte_count, std::uint8_t rate_code) {
     if (rate_code != 0) report_.repeated_rate_sum += static_cast<double>(byte_count) * decode_rate(rate_code);
-  }
-  /// A client has reported the loss of an outcome of `byte_count` bytes. Probes cause repetitions without
-  /// one.
-  void record_loss(std::size_t byte_count, std::uint8_t rate_code) {
-    if (rate_code != 0) report_.lost_bytes += byte_count;
   }
   /// Records when a packet arrived, unless `rate_code` is zero. It may be kResumedRateCode.
   void record_arrival(TimePoint arrival_time, std::uint8_t rate_code) {

@@ -36,7 +36,6 @@ void ReplyWriter::begin_reply(ServerConnection& connection) {
   first_unacked_number_ =
       connection.channel.received_packets.get_highest() + 1 - connection.unacked_packet_count;
   has_deferral_ = is_ack_delayable_ = has_sent_batch_ = false;
-  pacing_delay_ = Duration::zero();
   must_send_ = !connection.side_table.unreported_entries.empty();
   begin_batch();
 }
@@ -50,13 +49,8 @@ void ReplyWriter::end_reply() {
                                 ? std::clamp(std::max(batch_delay_.get_delay(), compute_incast_hold()),
                                              kMinHoldDuration, kMaxHoldDuration)
                                 : kMaxAckDelay;
-  const TimePoint now = context_.clock->get_time();
-  const std::uint64_t packet_number = connection_->channel.next_packet_number;
-  const bool is_paced = pacing_delay_ > Duration::zero();
-  if (is_paced) paced_replies_.push_back({connection_->id, packet_number, now + pacing_delay_});
-  // An ack does not wait for the pacer.
-  if (!is_paced || connection_->unacked_packet_count > 0)
-    held_replies_.push_back({connection_->id, packet_number, now + duration});
+  held_replies_.push_back(
+      {connection_->id, connection_->channel.next_packet_number, context_.clock->get_time() + duration});
   writer_.discard_batch();
   connection_ = nullptr;
 }
@@ -160,14 +154,13 @@ void ReplyWriter::send_close(ServerConnection& connection) {
 }
 
 void ReplyWriter::release_held_replies(TimePoint now) {
-  for (RingQueue<HeldReply>* replies : {&held_replies_, &paced_replies_}) {
-    for (; get_release_time(*replies) <= now; replies->pop_front()) {
-      ServerConnection* connection = connections_.find_connection(replies->front().connection_id);
-      if (connection == nullptr || connection->channel.next_packet_number != replies->front().packet_number)
-        continue;
-      begin_reply(*connection);
-      send_reply();
-    }
+  for (; get_release_time() <= now; held_replies_.pop_front()) {
+    ServerConnection* connection = connections_.find_connection(held_replies_.front().connection_id);
+    if (connection == nullptr ||
+        connection->channel.next_packet_number != held_replies_.front().packet_number)
+      continue;
+    begin_reply(*connection);
+    send_reply();
   }
 }
 
@@ -283,11 +276,7 @@ void ReplyWriter::write_deferral(SideEntry& entry, bool is_new_call) {
 
 void ReplyWriter::write_late_answer(SideEntry& entry) {
   SideTable& table = connection_->side_table;
-  if (OutcomePacer& pacer = context_.server_link.get_meter().get_outcome_pacer();
-      connection_->backlogged_rate != 0 && pacer.is_enabled())
-    pacing_delay_ = pacer.reserve_bytes(entry.answer->get_entry_bytes(), context_.clock->get_recent_time());
-  if (pacing_delay_ == Duration::zero() &&
-      (table.count_running_calls() == 0 || compute_incast_hold() < kMinHoldDuration))
+  if (table.count_running_calls() == 0 || compute_incast_hold() < kMinHoldDuration)
     return write_side_entry(entry);
   if (!is_linked<SideEntry>(entry)) table.unreported_entries.push_back(entry);
   has_deferral_ = true;
@@ -384,8 +373,6 @@ void ReplyWriter::write_range(std::uint64_t sequence, const MessageView& respons
 
 void ReplyWriter::repeat_outcomes(std::uint64_t max_packet_number) {
   const std::uint64_t first_packet_number = writer_.get_packet_number();
-  // A timed POLL covers all packets, also those that are still on their way.
-  const bool follows_gap = max_packet_number < connection_->channel.next_packet_number;
   max_packet_number = std::min(max_packet_number, connection_->channel.next_packet_number - 1);
   auto& outcomes = connection_->side_table.sent_outcomes;
   while (!outcomes.empty() && outcomes.front().packet_number <= max_packet_number) {
@@ -394,8 +381,6 @@ void ReplyWriter::repeat_outcomes(std::uint64_t max_packet_number) {
       writer_.append_frame<MoreOutcomesFrame>();
       return;
     }
-    if (const AnswerEntry* answer = outcomes.front().answer; follows_gap && answer != nullptr)
-      context_.server_link.record_loss(answer->get_entry_bytes(), connection_->backlogged_rate);
     write_side_entry(outcomes.front(), true);
   }
 }

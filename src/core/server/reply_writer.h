@@ -49,7 +49,7 @@ class ReplyWriter {
   /// Sends the held replies whose time has come.
   void release_held_replies(TimePoint now);
   TimePoint get_release_time() const {
-    return std::min(get_release_time(held_replies_), get_release_time(paced_replies_));
+    return held_replies_.empty() ? TimePoint::max() : held_replies_.front().release_time;
   }
 
   /// Writes the first answer to a call, and retains it in the window. `payload` is a small message.
@@ -81,8 +81,7 @@ class ReplyWriter {
   /// know.
   void write_side_entry(SideEntry& entry, bool is_polled = false);
   /// As write_side_entry for a small answer. In an incast it joins the held reply while other calls of the
-  /// connection run, because a datagram for each would waste a quarter of the link. The reply also waits for
-  /// the OutcomePacer.
+  /// connection run, because a datagram for each would waste a quarter of the link.
   void write_late_answer(SideEntry& entry);
   /// Repeats what the connection records about `sequence`, if anything.
   void repeat_answer(std::uint64_t sequence);
@@ -132,9 +131,6 @@ class ReplyWriter {
 
   static std::uint64_t make_run_key(RunType type, std::uint64_t sequence) {
     return (static_cast<std::uint64_t>(type) << 56) | sequence;
-  }
-  static TimePoint get_release_time(const RingQueue<HeldReply>& replies) {
-    return replies.empty() ? TimePoint::max() : replies.front().release_time;
   }
   std::size_t get_run_bytes() const {
     return static_cast<std::size_t>(writer_.get_cursor() - reinterpret_cast<std::byte*>(run_ + 1));
@@ -200,8 +196,6 @@ class ReplyWriter {
   RunType run_type_ = RunType::kNewAnswers;
   /// make_run_key of the entry that would continue the open run.
   std::uint64_t next_run_key_ = kNoRun;
-  /// How long the outcomes of the open reply wait for the OutcomePacer.
-  Duration pacing_delay_{};
   bool has_deferral_ = false;
   bool is_ack_delayable_ = false;
   bool has_sent_batch_ = false;
@@ -213,8 +207,6 @@ class ReplyWriter {
   /// The reply was held before, or has an earlier datagram.
   bool must_send_ = false;
   RingQueue<HeldReply> held_replies_;
-  /// These wait longer, and would block `held_replies_`.
-  RingQueue<HeldReply> paced_replies_;
   SaturationDetector saturation_;
 };
 

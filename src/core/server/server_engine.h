@@ -11,7 +11,7 @@
 
 namespace crpc::detail {
 
-/// The server half of an endpoint. It has no retransmission timer and no congestion state per flow.
+/// The server half of an endpoint. It has no retransmission timer and no congestion state.
 class ServerEngine {
  public:
   /// `group` is null unless the engine serves socket `socket_index` of a multi-threaded server.

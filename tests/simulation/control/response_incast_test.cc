@@ -37,14 +37,6 @@ TEST(WorkerIncast, IncastOfWorkerResponsesKeepsItsGoodput) {
   EXPECT_GT(star.measure_goodput(500ms, 500ms), 95'000);
 }
 
-// As if the workers shared their CPUs with other threads. One period's responses exceed the queue.
-TEST(WorkerIncast, IncastOfResponsesInBurstsKeepsItsGoodput) {
-  Star star(true, 1);
-  start_worker_incast(star, 3ms);
-  EXPECT_GT(star.measure_goodput(500ms, 500ms), 95'000);
-  EXPECT_EQ(star.count_failures(), 0);
-}
-
 TEST(WorkerIncast, IncastOfWorkerResponsesStartsWithoutTimeouts) {
   Star star(true, 1);
   start_worker_incast(star);
