@@ -65,7 +65,7 @@ Correcting the total rate by each sender's own loss rate worked for responses, a
 for responses instead of 73%, and 93% for requests at 250 Mbit/s instead of 87%. That is most of the unexplained loss. The benchmark was not changed.
 
 **Still open: bursts.** In `incast/deferred` the workers share their CPUs with four spinning threads, so outcomes become ready in bursts. With 3 ms between them, a burst exceeds the queue whatever the clients do:
-virtual time gives 80,000 calls/s, as the real runs do. With CPUs of their own, one run had 100,000. The server would have to pace outcomes, which is untried. An overflow also lasts 0.2 s, with 350 timeouts,
+virtual time gives 80,000 calls/s, as the real runs do. With CPUs of their own, one run had 100,000. The server would have to pace outcomes, which the [third attempt](#third-attempt-pacing-outcomes-in-the-server) did. An overflow also lasts 0.2 s, with 350 timeouts,
 when the bottleneck moves from slow handlers to the link, because a round then includes their 35 ms. The test is `KnownIssue.IncastOfResponsesInBurstsKeepsItsGoodput`.
 
 **Real sockets,** three runs of 3 s on an idle machine, responses of `incast/deferred`: 78% goodput, 5.9% drops and 154 timeouts. Before these changes it had 79%, 5.3% and 530, and 5dc1139 has 77%, 27% and 2,880.
@@ -74,4 +74,53 @@ when the bottleneck moves from slow handlers to the link, because a round then i
 
 When deferred handlers that took 15 to 30 us each drop to 5 us, the 300 senders overflow the link, and 620 to 1,220 calls
 time out in the next 0.5 s (three seeds, virtual time). A control round still includes the handlers' former queue of 35 ms
-or more, so the senders react late. No fix was tried. The test is `IncastWhoseBottleneckMovesToTheLinkTimesNoCallOut`.
+or more, so the senders react late. Pacing outcomes, below, did not fix it. The test is `IncastWhoseBottleneckMovesToTheLinkTimesNoCallOut`.
+
+## Third attempt: pacing outcomes in the server
+
+**Reverted.** It meets the goodput target for bursts in virtual time, but raises the median goodput of real sockets only from 82 to 83%. Commit 390ca5f86 has the code and its tests, and 6ddb36fcd reverts it.
+
+The small outcomes of deferred calls on cwnd-limited connections took slots in one schedule, which all threads of a server shared. Its rate was the total rate of `LinkMeter`, its burst 8 KB, and its longest wait 5 ms.
+Acks, inline answers and held calls did not wait. Pacing began when POLLs that follow a gap in the packet numbers asked for an eighth of the sent bytes, and ended with the incast.
+
+Virtual time, means of eight seeds that were not used for tuning. Unless stated, 300 clients have 8 calls each, behind 64 KB at 250 Mbit/s and 1% loss.
+
+| Scenario | Without pacing | With pacing |
+|---|---|---|
+| Outcomes every 3 ms, from 0.5 to 1 s | 80,500 calls/s, 883 drops | 98,900 calls/s (worst 97,100), no drop |
+| Every 6 ms | 51,800 calls/s, 46 timeouts | 91,300 calls/s, no timeout |
+| No bursts | 105,900 calls/s | 105,700 calls/s |
+| Every 3 ms at 1 Gbit/s, beside 40 light clients | 176,000 calls/s; their p99 is 9.7 ms | 332,000 calls/s; 3.6 ms |
+| Every 3 ms, 85,000 calls/s in open loops, for 0.5 s | 1,207 failures | None |
+| The same with 52,000 calls/s | p99 5.5 ms | The same |
+| One client with 128 calls, in its first 100 ms, 150 ms after an incast with bursts | 37,100 calls/s, p99 10.5 ms | 29,000 calls/s, p99 19.3 ms |
+| Handlers that speed up | 715 timeouts | 715 |
+| Senders that wait for a CPU; 1,000 senders | 431; 18,800 timeouts | The same |
+
+The single client was not paced itself: in three traced seeds, pacing had ended before it started. The cause of its slower start was not traced.
+`crpc-simulate-control` met its targets in 352 of 360 scenarios with and without pacing: 60 new seeds each of `late-responses`, `deferred`, `workers`, `incast`, `recovery` and `capacity`.
+
+Real sockets on an idle machine, responses of `incast/deferred`, alternating runs of 3 s:
+
+| Variant | Runs | Goodput | Queue drops | Timeouts |
+|---|---|---|---|---|
+| No pacing | 6 | 81.2 to 83.3% | 4.2 to 5.6% | 142 to 348 |
+| As committed | 6 | 81.0 to 84.0% | 3.5 to 4.7% | 115 to 172 |
+| Starting at 2% loss | 3 | 81.5 to 84.6% | 3.7 to 5.2% | 161 to 218 |
+| In every incast | 3 | 83.2 to 84.8% | 3.6 to 5.0% | 126 to 278 |
+| In every incast, at 0.9 times the rate | 3 | 83.4 to 84.8% | 3.6 to 4.0% | 116 to 316 |
+| In every incast, with waits of up to 20 ms | 3 | 82.3 to 83.7% | 3.9 to 4.5% | 151 to 170 |
+
+Three runs each of `incast/short`, `replicated/full` and the 600 callers of `isolation/short` showed no cost beyond their spread.
+
+**Wrong guess:** that `IncastOfResponsesInBurstsKeepsItsGoodput` models the real runs, because both reach 80,000 calls/s. Pacing cures the test and hardly moves the benchmark, so periodic bursts of outcomes are probably not its main cause.
+The real stalls are irregular and may also hold up the server's own threads, whose acks and overdue slots then leave together. That was not traced, and a trace of the real departures should precede another attempt.
+
+**Why it misses handlers that speed up.** In one traced seed, pacing began 40 to 60 ms after the change, when the queue already dropped 3,100 datagrams in 20 ms. The measured rate also includes the dropped bytes.
+A first version paced in every incast and charged all replies, at 1.05 to 1.5 times the rate. It left 454 to 657 timeouts on two seeds, against 676 and 746. Waits of up to 40 ms in the second left 611 and 637.
+
+**What failed on the way.**
+
+- **Pacing without evidence of an overflow** delayed feasible waves, whose measured rate is far below the link's. At 10 Gbit/s behind 2 MB, the p99 of one seed in two rose from 1.8 to 3.0 ms.
+- **Counting every repeated answer, or every POLL, as a loss.** Probes and timed POLLs repeat outcomes that only wait in a deep queue. The p99 of waves at 1 Gbit/s behind 2 MB rose from 8.8 ms to between 10.8 and 12.7.
+- **A threshold of 4 or 8%** let a random loss of 5% start pacing, which took the p99 of the waves at 10 Gbit/s from 2.2 to about 4 ms. With 20%, the 85,000 calls/s in open loops were never paced.

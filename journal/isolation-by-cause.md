@@ -30,6 +30,14 @@ With the final constants and seeds 601 to 610, 9 of its scenarios meet the targe
 
 **Still open.** A model reviewer ran the test of the table on 20 fresh seeds, and 11 missed its limit, with 504 to 691 us. `UploadsAddUnder500MicrosecondsWithEverySeed` is the expected failure.
 
+A later attempt varied the minimum batch, `kMinBatchTime`, in that test on seeds 201 to 212. No value beat 30 us, so nothing changed. Seeds 205, 206, 208 and 209 miss the limit with every value; why those do was not traced.
+
+| Minimum batch, us | 12 | 20 | **30** | 35 | 40 | 50 | 70 |
+|---|---|---|---|---|---|---|---|
+| Seeds of 12 that add over 500 us | 12 | 12 | 4 | 4 | 5 | 6 | 11 |
+| Worst added p99, us | 749 | 841 | 636 | 642 | 724 | 685 | 773 |
+| MB/s, with the small calls | 117 to 119 | 117 to 119 | 110 to 113 | 107 to 110 | 107 to 111 | 99 to 105 | 90 to 104 |
+
 ## Open: a short overload of a server with slow sends
 
 In `slow-sends` with seed 771016, 600 callers make 40,000 calls/s beside 15 uploads, and a send costs 10 us. With other seeds for that scenario's losses and arrivals, half of the runs add over 1.5 ms to the p99, and the worst 5 ms.

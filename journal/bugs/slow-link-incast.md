@@ -140,4 +140,7 @@ together, and that burst exceeds the queue, as [responses in bursts](../incast-o
 
 On seven mostly reserved CPUs of a machine with a load average of 64, the tester's script had 0, 8 and 0 timeouts, all in its warm-up, and 1.7 to 2.0% drops (ba855cdc).
 
-No fix was tried. The test is `IncastOfPreemptedSendersTimesNoCallOut`.
+The test is `IncastOfPreemptedSendersTimesNoCallOut`.
+
+[Pacing outcomes in the server](../incast-of-responses.md#third-attempt-pacing-outcomes-in-the-server) (390ca5f86, reverted) helps neither this case nor the 1,000 senders. In both, the requests overflow the queue and the handlers answer inline.
+On eight new seeds the results were identical with and without it: 255 to 663 timeouts in 1 s here, and 18,600 to 19,100 in 0.5 s with 1,000 senders. A fix has to be in the senders, and none was tried.
