@@ -24,8 +24,9 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A backup that caught up was sent more entries than it could keep](catch-up-overruns-backup.md)
 - [Open: a backup behind a slow link](slow-backup-link.md)
 - [A replica in a restart loop stopped the others' checkpoints](restart-loop-starves-checkpoints.md)
-- [A backup's unapplied commands prolong a takeover](slow-backups-prolong-takeover.md)
+- [A backup's unapplied commands prolong a takeover (partly open)](slow-backups-prolong-takeover.md)
 - [A backup's backlog of slow commands blocks cheap calls](throttle-blocks-cheap-calls.md)
+- [Queries wait behind throttled commands](throttle-delays-queries.md)
 - [A replica that cannot serve yet wins a takeover or a handover](replaying-replica-wins-takeover.md)
 - [A failed `write_snapshot` made the primary refuse calls](failed-snapshot-stops-primary.md)
 - [Cancelling a snapshot blocked the log thread](cancelled-snapshot-blocks-log-thread.md)

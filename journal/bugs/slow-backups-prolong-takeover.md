@@ -36,3 +36,29 @@ A handover did wait, but stopped once a round of catching up took over 3/4 of th
 A drain can last that long too.
 
 **Tests.** `ReplicaLagTest` and `SlowBackupTest`.
+
+## Open: long commands
+
+The figures are from virtual time, with commands of 100 ms and the default election timeout of 50 ms.
+
+**`is_healthy` flaps.** A backup answers nothing during a command, so it counts as silent. On equal replicas at loads of 20, 50 and 80%, the shard is not healthy for 10, 69 and 23% of the time, as before the throttle.
+A longer limit for silence would also report a shard with a crashed backup as healthy, which lets an operator stop a second replica. With an `election_timeout` of 250 ms, they stay healthy.
+
+**Slower backups stay behind.** Lag is measured in `RunTime`, which advances by at most two ticks per poll. So the primary does not count most of its own commands, and throttles late. With backups of 150 ms at a load of 80%, they are up to 8 commands behind.
+Calls pause for up to 0.95 s, and for 1.2 to 1.7 s after the primary is killed (six runs, which differ in the time of the kill). Without the throttle, calls paused for 0.25 s, but the backlog grew without a limit, and a kill after 20 s stopped the shard for 4.4 s.
+Real time was not tried: equal replicas are two such commands apart, which is four times the throttle's limit, so the limits would have to follow the duration of a command.
+
+**Tests.** `ShardStaysHealthyDuringLongCommands` and `SlowerBackupsKeepUpWithLongCommands`.
+
+## Open: a copy beside far slower backups
+
+Commands take 1 ms on the primary and 10 ms on both backups, at a load of 80% of the primary. Neither backup applies during a copy, so the throttle is off, and a copy of 1 s adds 7 s of backlog. The window then shrinks by an eighth of what
+is applied. The first two steps of a rolling restart took 63 and 68 s. Before the throttle they took 9 and 31 s, but `is_healthy` ignored the backlog: two drains did not end within 60 s, and calls paused for 11 s.
+
+| Option, none built | Obstacle |
+|---|---|
+| Keep the window during the copy | The shard would stop for the whole copy. |
+| Shrink the window faster | Equal replicas would refuse calls after each copy at a load of 80%. |
+| Keep the throttled rate during the copy | It needs a measured rate and a timer, which the windows do not have. The backlog would be that of equal replicas. |
+
+**Test.** `RebuildBesideFarSlowerBackupsEndsWithin30Seconds`.

@@ -9,6 +9,6 @@ So a backup with a quarter of the speed held the shard at its own rate when the 
 
 **Fix.** The windows count the time that admission expects for each entry. The slower backup gets one only while the shard is saturated, so that the load cannot rise much, and only as long as it applies at least 7/8 of that rate.
 
-**Limit.** Queries still wait with the commands while a window is full.
+**Limit.** Queries still waited with the commands while a window was full, until [a later fix](throttle-delays-queries.md).
 
 **Tests.** `BacklogOfSlowCommandsTest` and `ReplicaLagTest.SlowBackupThatIsCatchingUpDoesNotLimitARisingLoad`.

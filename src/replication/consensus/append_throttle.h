@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -20,7 +21,11 @@ class AppendThrottle {
   AppendThrottle(const ProcessState& process, const PeerTable& peers, const Membership& membership)
       : process_(process), peers_(peers), membership_(membership) {}
 
-  bool can_append() const { return has_room(faster_window_) && has_room(slower_window_); }
+  bool can_append() const { return get_free_work() >= Duration::zero(); }
+  /// The work that the windows still admit. It is negative if one is exceeded, and the maximum without any.
+  Duration get_free_work() const {
+    return std::min(get_free_work(faster_window_), get_free_work(slower_window_));
+  }
   /// For each entry of this primary.
   void record_entry(Duration work) { work_totals_.push_back(work_totals_.back() + work); }
   /// While `is_urgent`, a window shrinks by half of what its backup applies, instead of an eighth.
@@ -49,8 +54,8 @@ class AppendThrottle {
   void update_slower_window(const PeerReplicator* backup);
   /// Creates `window` if it is empty.
   void update_window(std::optional<Window>& window, const PeerReplicator& backup) const;
-  bool has_room(const std::optional<Window>& window) const {
-    return !window || work_totals_.back() - window->applied_total <= window->size;
+  Duration get_free_work(const std::optional<Window>& window) const {
+    return window ? window->size - (work_totals_.back() - window->applied_total) : Duration::max();
   }
   Duration get_applied_total(const PeerReplicator& backup) const {
     return work_totals_[backup.get_report().applied_index - base_index_];

@@ -608,6 +608,11 @@ bool Consensus::can_append() const {
   return implementation_->primary_ && implementation_->primary_->can_append();
 }
 
+Duration Consensus::get_free_work() const {
+  if (!implementation_->primary_) return Duration::zero();
+  return std::max(implementation_->primary_->get_free_work(), Duration::zero());
+}
+
 LogIndex Consensus::append_entry(Buffer buffer, Duration work) {
   CRPC_ASSERT(implementation_->primary_);
   CRPC_ASSERT(buffer.size() > kEntryHeaderBytes && buffer.size() <= kEntryHeaderBytes + kMaxEntryBytes);

@@ -108,6 +108,8 @@ class Consensus {
   /// False on other roles than kPrimary, while the log is at a limit of ConsensusOptions, and while both
   /// backups apply more slowly than the entries arrive.
   bool can_append() const;
+  /// The `work` of further entries that slow backups admit now, or Duration::max() if they set no limit.
+  Duration get_free_work() const;
   /// Appends and sends the bytes after the first kEntryHeaderBytes of `buffer`, 1 to kMaxEntryBytes of them,
   /// as an entry of get_epoch(). Requires the role kPrimary; can_append is only advice. `work` is the time
   /// that applying it is expected to take.

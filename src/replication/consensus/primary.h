@@ -31,6 +31,7 @@ class Primary {
     return process_.copy_order.source_id == process_.self.id || process_.host.is_snapshot_ending();
   }
   bool can_append() const;
+  Duration get_free_work() const { return throttle_.get_free_work(); }
   const PeerTable& get_peers() const { return peers_; }
   const Membership& get_membership() const { return membership_; }
   const CopyScheduler& get_copy_scheduler() const { return copies_; }

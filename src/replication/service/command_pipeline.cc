@@ -32,6 +32,8 @@ constexpr Duration kAcknowledgementInterval = std::chrono::milliseconds(100);
 /// The clients' calls wait behind them.
 constexpr std::size_t kMinLocalWindow = 2;
 constexpr Duration kMaxLocalBacklog = std::chrono::milliseconds(20);
+/// Lets each socket submit a batch while the throttle is closed, so that it opens to waiting work.
+constexpr Duration kMinThrottledWindow = kMaxApplyTime;
 /// The limit until the first command of a burst has finished.
 constexpr std::size_t kInitialLocalWindow = 8;
 
@@ -105,7 +107,10 @@ void CommandPipeline::publish_backlog(TimePoint now) {
   serving_.set_backlog(std::max(backlog, estimate_send_time(now)));
   serving_.set_rate_high(rate_.is_rate_high());
   window_.advance_time(now);
-  serving_.set_window(window_.get_window());
+  // Work that the throttle does not admit would wait in the rings, where no query can overtake it.
+  const Duration window = window_.get_window();
+  serving_.set_window(
+      std::min(window, expected_time_ + std::min(consensus_.get_free_work(), window) + kMinThrottledWindow));
 }
 
 // The oldest group shows how long its queue has taken. A longer queue does not raise the estimate, because it

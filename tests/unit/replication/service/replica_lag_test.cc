@@ -73,6 +73,27 @@ TEST_F(ReplicaLagTest, ThrottleEndsWithItsCause) {
   EXPECT_EQ(results->failure_count, 0);
 }
 
+// See journal/bugs/throttle-delays-queries.md.
+TEST_F(ReplicaLagTest, QueriesOvertakeThrottledCommands) {
+  apply_times = {1ms, 10ms, 10ms};
+  start_shard();
+  const Session reader =
+      ShardedSession(simulation.add_client().get_endpoint(), cluster->get_seeds(), "list", {.shard_count = 1})
+          .get_shard(0);
+  ASSERT_EQ(call_method(reader, kListMethod), "");
+  run_load(1s, kHighLoadInterval);
+  const std::uint64_t previous_count = count_commands(0);
+  for (int count = 0; count < 20; ++count) {
+    const auto is_done = std::make_shared<bool>();
+    reader.call(kListMethod, as_bytes(""), {},
+                [is_done](const CallResult& result) { *is_done = result.is_ok(); });
+    run_load(50ms, kHighLoadInterval);
+    EXPECT_TRUE(*is_done) << count;
+  }
+  // The backups can apply 100 commands in that time.
+  EXPECT_THAT(count_commands(0) - previous_count, ::testing::AllOf(::testing::Gt(80), ::testing::Lt(100)));
+}
+
 class BacklogOfSlowCommandsTest : public ReplicaLagTest, public ::testing::WithParamInterface<bool> {};
 
 TEST_P(BacklogOfSlowCommandsTest, DoesNotBlockCheapCommands) {
