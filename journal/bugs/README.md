@@ -123,6 +123,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [Two handover rules undid each other every 6 s](handover-rules-alternate.md)
 - [A primary whose main port was silent kept its role for ever](silent-main-port-never-hands-over.md)
 - [One client kept a primary that no other reached](one-client-keeps-blocked-primary.md)
+- [A primary behind a two-way filter blamed its backups, and never handed over](filtered-primary-blames-backups.md)
 - [A distant replica gains and loses the role twice a second](distant-primary-alternates.md)
 - [Callers of ordinary methods do not count as clients that reach the primary](ordinary-callers-do-not-count.md)
 - [The status of a serving shard suggested a recovery](cut-off-replica-suggests-recovery.md)

@@ -351,7 +351,11 @@ void LogThread::request_leave() {
 
 void LogThread::handle_consensus_request(ServerCall& call, const Buffer& request) {
   if (has_failed() || !is_started_) return call.refuse(serving_.get_refusal_reason());
-  if (request.size() == kPingBytes) return call.respond(request.get_view());
+  if (request.size() == kPingBytes) {
+    if (!std::ranges::equal(request.get_view(), kCutOffCountRequest)) return call.respond(request.get_view());
+    const std::uint64_t count = shard_map_.count_cut_off_clients();
+    return call.respond(std::as_bytes(std::span(&count, 1)));
+  }
   // The source of a snapshot applies no command, but every commit waits for its acknowledgement.
   if (snapshots_.is_state_lent && request.size() <= kMaxFragmentedBytes)
     crpc::detail::EventLoop::get_loop(endpoint_).record_task_calls(request.size() / kEntryBytesPerCommand);

@@ -20,7 +20,8 @@ static auto tie_fields(FieldOrder, PeerReport& value) {
                   value.silent_member_ids, value.log_port, value.election_timeout_us, value.periods);
 }
 
-void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_count) const {
+void PeerMonitor::answer_request(ServerCall& call, std::uint64_t cut_off_client_count) {
+  rounds_since_request_ = 0;
   PeerReport report;
   // After an operator's recovery, any other process may have other entries at the same indices.
   if (consensus_.is_ready()) report = {consensus_.get_epoch(), cut_off_client_count, history_.list_marks()};
@@ -107,9 +108,9 @@ void PeerMonitor::request_reports() {
                           reader.read_field(report);
                           if (reader.is_truncated()) return;
                           if (const auto link = links_.find(id); link != links_.end())
-                            link->second = {
-                                0, report.silent_member_ids.value_or(std::vector<MemberId>()),
-                                std::chrono::microseconds(report.election_timeout_us.value_or(0))};
+                            link->second = {0, report.silent_member_ids.value_or(std::vector<MemberId>()),
+                                            std::chrono::microseconds(report.election_timeout_us.value_or(0)),
+                                            report.log_port};
                           on_report_(address, report);
                           releases_.record_profile(address, std::exchange(report.profile, std::nullopt));
                           if (report.epoch == 0) return;
@@ -172,6 +173,7 @@ void PeerMonitor::compare_with_primary() {
 
 // A request for a report takes the way of a client's. A member that was down may answer the first one late.
 void PeerMonitor::check_main_ports() {
+  ++rounds_since_request_;
   for (const Member& member : releases_.get_members()) {
     Link& link = links_[member.id];
     if (link.unanswered_count == 0) continue;
@@ -181,12 +183,23 @@ void PeerMonitor::check_main_ports() {
     const bool is_silent = !std::exchange(link.was_down, is_down) && !is_down &&
                            consensus_.get_role() == ConsensusRole::kPrimary;
     link.silent_round_count = is_silent ? link.silent_round_count + 1 : 0;
+    if (is_silent && link.log_port) request_cut_off_count(member.address, *link.log_port);
     if (link.silent_round_count != kUnreachableRoundCount) continue;
-    log_warning_(
-        fmt::format("the backup at {} replicates, but its main port does not answer, so it could not "
-                    "serve clients",
-                    member.address.to_string()));
+    log_warning_(fmt::format("the backup at {} replicates, but its main port does not answer this primary",
+                             member.address.to_string()));
   }
+}
+
+void PeerMonitor::request_cut_off_count(const Address& backup, const LogPort& log_port) {
+  peers_.send_request(
+      backup, Lane::kControl, kConsensusMethod, Buffer::copy_from(kCutOffCountRequest),
+      [this, backup, epoch = consensus_.get_epoch()](const CallResult& result) {
+        std::uint64_t count = 0;
+        MessageReader reader(result.response());
+        reader.read_field(count);
+        if (!reader.is_truncated()) on_report_(backup, {epoch, count, {}});
+      },
+      log_port);
 }
 
 bool PeerMonitor::has_unreachable_backup() const {
@@ -195,8 +208,11 @@ bool PeerMonitor::has_unreachable_backup() const {
 }
 
 bool PeerMonitor::has_silent_main_port(MemberId id) const {
+  const auto is_silent = [](const auto& entry) { return entry.second.silent_round_count > 0; };
   const auto link = links_.find(id);
-  return link != links_.end() && link->second.silent_round_count > 0;
+  // Each backup requests a report per round, so an own main port that gets none is filtered too.
+  return link != links_.end() && is_silent(*link) && rounds_since_request_ <= 1 &&
+         std::ranges::count_if(links_, is_silent) == 1;
 }
 
 void PeerMonitor::check_backup_link() {

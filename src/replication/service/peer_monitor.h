@@ -27,6 +27,9 @@ struct PeerReport {
   TailField<std::vector<PeriodAge>> periods{};
 };
 
+/// A ping (see kPingBytes) whose response is the 8 bytes of PeerReport::cut_off_client_count.
+inline constexpr std::array kCutOffCountRequest{std::byte{1}, std::byte{0}};
+
 /// Finds the faults that a replica cannot see alone. Once a second, each member fetches a report from the
 /// other two, and also when the members change or it first becomes ready.
 ///
@@ -36,7 +39,8 @@ class PeerMonitor {
  public:
   using ReportCallback = std::function<void(const Address&, const PeerReport&)>;
 
-  /// The arguments outlive this object. `on_report` gets each report on its arrival.
+  /// The arguments outlive this object. `on_report` gets each report on its arrival. On a primary that gets
+  /// none from a backup, it gets one with only the cut-off clients instead.
   PeerMonitor(const Address& address, Consensus& consensus, const ChecksumHistory& history,
               ConnectionExpiry& expiry, ReportCallback on_report, PeerSessions& peers, PeerReleases& releases,
               const LogPort& log_port, Duration election_timeout,
@@ -53,12 +57,12 @@ class PeerMonitor {
         log_warning_(std::move(log_warning)) {}
 
   /// The handler of kGetPeerReportMethod.
-  void answer_request(ServerCall& call, std::uint64_t cut_off_client_count) const;
+  void answer_request(ServerCall& call, std::uint64_t cut_off_client_count);
   /// Call it on each turn. Throws Error if this replica has diverged.
   void poll(TimePoint now);
   /// Whether a primary must not start to serve yet, because it lacks the methods of a member that may be up.
   bool is_awaiting_report(TimePoint now) const;
-  /// See ConsensusHost.
+  /// See ConsensusHost. False if the evidence points to a filter at this replica instead.
   bool has_silent_main_port(MemberId id) const;
   /// True on a primary whose backups report each other as silent, so that neither could take over.
   bool are_backups_partitioned() const { return are_backups_partitioned_; }
@@ -75,6 +79,7 @@ class PeerMonitor {
   void compare_with_primary();
   void check_backup_link();
   void check_main_ports();
+  void request_cut_off_count(const Address& backup, const LogPort& log_port);
 
   const Address address_;
   Consensus& consensus_;
@@ -91,6 +96,8 @@ class PeerMonitor {
   std::map<Address, PeerReport> reports_;
   bool has_new_report_ = false;
   bool was_ever_ready_ = false;
+  /// The rounds that have ended since a request for a report last arrived on the own main port.
+  int rounds_since_request_ = 0;
   /// The members' addresses from which any process has answered.
   std::set<Address> answered_addresses_;
   /// The end of the wait for a first report from a member that responds to the log's requests, and from one
@@ -105,6 +112,7 @@ class PeerMonitor {
     /// Of its latest report.
     std::vector<MemberId> silent_member_ids;
     Duration election_timeout{};
+    std::optional<LogPort> log_port{};
     /// It did not respond to this primary at the start of the round.
     bool was_down = false;
     /// Consecutive rounds in which it has responded to the log's requests, but not on its main port.

@@ -49,6 +49,19 @@ class PrimaryChoiceTest : public StallingHostFixture {
                  : crpc::testing::Verdict::kDrop;
     });
   }
+  /// Drops the datagrams from the host of replica 0 to the backups' main ports. With `is_two_way`, it also
+  /// drops those to its own.
+  void filter_primary_host(bool is_two_way) {
+    const std::array addresses{get_node(0).get_address(), get_node(1).get_address(),
+                               get_node(2).get_address()};
+    simulation.set_send_filter([addresses, is_two_way](const crpc::testing::Datagram& datagram) {
+      const bool is_dropped = datagram.destination == addresses[0]
+                                  ? is_two_way
+                                  : datagram.source.ip == addresses[0].ip &&
+                                        std::ranges::count(addresses, datagram.destination) > 0;
+      return is_dropped ? crpc::testing::Verdict::kDrop : crpc::testing::Verdict::kForward;
+    });
+  }
   /// Returns once each of `count` new clients has made commands for a second.
   std::vector<crpc::testing::Node*> add_clients(std::size_t count) {
     std::vector<crpc::testing::Node*> nodes(count);
@@ -181,6 +194,35 @@ TEST_F(PrimaryChoiceTest, PrimaryThatOneClientSaturatesStays) {
       .start_closed_loop(64);
   EXPECT_GT(measure_goodput(6s), 1000);
   EXPECT_EQ(get_epoch(), 1U) << log_text;
+}
+
+// See journal/bugs/filtered-primary-blames-backups.md for these three.
+TEST_F(PrimaryChoiceTest, PrimaryBehindATwoWayFilterHandsOver) {
+  start_two_clients(200);
+  filter_primary_host(true);
+  simulation.run_for(4s);
+  EXPECT_GT(measure_goodput(3s), 170);
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, PrimaryBehindATwoWayFilterHandsOverToTheLastBackup) {
+  start_two_clients(200);
+  get_node(1).crash();
+  simulation.run_for(2s);
+  filter_primary_host(true);
+  simulation.run_for(4s);
+  EXPECT_GT(measure_goodput(3s), 170);
+  EXPECT_EQ(get_epoch(), 2U) << log_text;
+}
+
+TEST_F(PrimaryChoiceTest, PrimaryThatReachesNoMainPortStaysUntilItDrains) {
+  start_two_clients(200);
+  filter_primary_host(false);
+  simulation.run_for(6s);
+  EXPECT_EQ(get_epoch(), 1U) << log_text;
+  stop_first_replica();
+  EXPECT_GT(measure_goodput(2s), 170);
+  EXPECT_EQ(count_failures(), 0U);
 }
 
 class BlockedBackupTest : public PrimaryChoiceTest, public ::testing::WithParamInterface<std::size_t> {};
