@@ -71,7 +71,33 @@ Commit 0d3ef95e. A control with f9c9dc78 ran between its first two runs: it had 
 
 One run each of the light load had a p50 of 6.4 ms, a p99 of 126 ms and one failed call. When a zone then stopped for 18 s, 11 shards failed calls, 2.9% of all. That is worse than the 0.7 to 1.5% of 8c0bdd55 with tuned timeouts, and it had no control.
 
-## What stands in the way
+## 500 machines, after the backoff of waiting clients
+
+**The first cluster answered nothing.** Its etcd members had two cores by mistake, as on 99 machines, instead of eight. They were saturated from the replicas' start on, and changed their leader. 54 to 198 replicas exited after 10 s without a listing in the runs that I read.
+Nothing restarted them, so no shard started in any of ten runs, with either build. I looked only after the last run, which cost 250 core-hours.
+
+The second cluster had no echo, so its limit is the earlier 2.3 s. Runs alternated.
+
+| Build | Failed calls of 30.5M | Changes of a primary | Peak, M calls/s | Half of the shards, s | The last client, s |
+|---|---|---|---|---|---|
+| 9e982c43 | 346; 15,269 | 15; 240 | 7.95; 4.97 | 5.0; 8.7 | 11.6; over 25 |
+| 2d1d878c | 0; 0; 0 | 12; 5; 3 | 8.06; 7.98; 7.98 | 4.6; 4.9; 4.8 | 10.1; 9.3; 7.6 |
+| 2d1d878c without handovers from slow hosts | 0; 91 | 6; 51 | 8.04; 6.84 | 4.8; 5.2 | 20.4; over 25 |
+
+The target for failed calls is met in these three runs, and the peak is 1.7 times the limit. The last client still needs 3.3 to 4.4 times the limit, against a target of 3. Handovers from slow hosts halve that time, so they stay.
+
+These hosts were quieter than the earlier ones: the control's better run had the same peak. Its worse run and the one after it had far more takeovers than the rest, so the hosts may have been disturbed then, and no run of 2d1d878c with handovers met that.
+The build also has the throttle, fair admission and other fixes, so the gain is not that of the backoff alone.
+
+| One run each, light load | Failed calls before the fault | While a zone fails and returns | Shards with few calls for over 20 s |
+|---|---|---|---|
+| 9e982c43 | 0 | 1.1% | 3 |
+| 2d1d878c | 0.4%, not traced | 1.3% | The same 3 |
+
+**The backoff did not help when a zone failed.** All three shards had a replica on one machine, which was saturated at 5,900 datagrams/s, half of what its peers took. Without the zone, each of their commits needed that machine. Whether the log's or the clients' datagrams
+saturated it was not recorded. Ten calls were still `unknown` when the run of 2d1d878c ended, and one of them had been applied.
+
+## What stood in the way at 0d3ef95e
 
 1. **A change of the primary on slow hosts.** Of the last 20 shards, 14, 17 and 16 had one, against 8 to 16% of the others. 13, 20 and 15 had a host that lost over 45% of its time, against 11 to 19%. The median shard with a change finished after 9.5 to 10.8 s.
    Of the four shards with the most failed clients in each run, 11 of 12 had a takeover, and one a handover. [Their waiting clients keep the replicas saturated](bugs/waiting-clients-saturate-slow-replicas.md).
@@ -79,4 +105,4 @@ One run each of the light load had a p50 of 6.4 ms, a p99 of 126 ms and one fail
 3. **Takeovers still happen:** 8, 19 and 11 per run. Whether the timeout had reached its 500 ms was not recorded.
 4. **Eight whole calls need 0.27 datagrams each way,** where the limit counts 0.185. The clients sent 0.33 to 0.37 and received 0.38 to 0.44, the stalled shards included.
 
-Whether the remaining handovers gain or lose on 500 machines is not known; that needs a run without them. The backoff behind late answers and the intervals of watches were corrected after these runs (043489fa, adfc967f).
+The backoff behind late answers and the intervals of watches were corrected after these runs (043489fa, adfc967f).

@@ -36,6 +36,8 @@ That is too little, because polls and watermarks replace much of what it saves: 
 | The store is down | 24 | 7.2 | 3.7 |
 | No majority | 10 | 4.5 | 2.5 |
 
+On [500 machines](../fleet-with-default-options.md#500-machines-after-the-backoff-of-waiting-clients), three runs of the fixed load then failed no call. A zone's failure costs as many calls as before.
+
 **What failed.**
 
 | Attempt | Result |

@@ -42,28 +42,33 @@ void prevent_module_unloading() {
   if (dladdr(&kModuleMarker, &module) != 0) dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
 }
 
-/// True if DNS states that the host of `name`, which is "HOST:PORT", has no address of that IP version.
-bool lacks_ip_version(const std::string& name, bool is_ipv4) {
+/// Returns the result of getaddrinfo for one IP version of the host of `name`, which is "HOST:PORT".
+int query_ip_version(const std::string& name, bool is_ipv4) {
   const addrinfo hints{.ai_family = is_ipv4 ? AF_INET : AF_INET6, .ai_socktype = SOCK_DGRAM};
   addrinfo* results = nullptr;
   const int code = getaddrinfo(name.substr(0, name.rfind(':')).c_str(), nullptr, &hints, &results);
   if (code == 0) freeaddrinfo(results);
-  return code == EAI_NONAME || code == EAI_NODATA || code == EAI_ADDRFAMILY;
+  return code;
 }
 
-/// getaddrinfo succeeds if the query for either IP version does. The addresses of the other one stay, unless
-/// DNS confirms that they are gone.
-void keep_unanswered_addresses(const std::string& name, const std::vector<Address>& previous,
-                               std::vector<Address>& addresses) {
-  if (addresses.empty()) return;
+/// getaddrinfo succeeds if the query for either IP version does. The `previous` addresses of the other one
+/// stay while its query fails, unless the answer shows that the name has moved.
+std::vector<Address> resolve_again(const std::string& name, const std::vector<Address>& previous) {
+  std::vector<Address> addresses = Address::resolve_all(name);
   const bool is_ipv4 = !addresses.front().is_ipv4();
   const auto has_version = [is_ipv4](const Address& address) { return address.is_ipv4() == is_ipv4; };
-  if (std::ranges::any_of(addresses, has_version) || std::ranges::none_of(previous, has_version) ||
-      lacks_ip_version(name, is_ipv4))
-    return;
+  const bool has_moved = !std::ranges::all_of(previous, has_version) &&
+                         std::ranges::find_first_of(addresses, previous) == addresses.end();
+  if (has_moved || std::ranges::any_of(addresses, has_version) || std::ranges::none_of(previous, has_version))
+    return addresses;
+  const int code = query_ip_version(name, is_ipv4);
+  // The failure has ended, or the hosts file overrides DNS.
+  if (code == 0) return Address::resolve_all(name);
+  if (code == EAI_NONAME || code == EAI_NODATA || code == EAI_ADDRFAMILY) return addresses;
   std::ranges::copy_if(
       previous, std::inserter(addresses, has_version(previous.front()) ? addresses.begin() : addresses.end()),
       has_version);
+  return addresses;
 }
 
 /// Runs the lookups of one ServerName. A thread that takes a lookup starts the next thread, so the caller
@@ -136,8 +141,7 @@ class SystemResolver final : public detail::Resolver, public std::enable_shared_
   /// Returns no address if the lookup fails.
   std::vector<Address> run_lookup(const std::string& name) {
     try {
-      std::vector<Address> addresses = Address::resolve_all(name);
-      keep_unanswered_addresses(name, exchange_result(name, {}), addresses);
+      std::vector<Address> addresses = resolve_again(name, exchange_result(name, {}));
       exchange_result(name, addresses);
       return addresses;
     } catch (const std::exception&) {

@@ -280,7 +280,7 @@ TimePoint ShardLocator::watch_shard(TimePoint now) {
   for (const Address& address : location_->replicas) {
     if (address != location_->primary) ask_replica(address, compute_watch_duration(address));
   }
-  TimePoint next_time = ask_primary(is_slow, now);
+  TimePoint next_time = send_primary_request(is_slow, now);
   for (const auto& [address, replica] : replicas_) {
     if (replica.request_time > now) next_time = std::min(next_time, replica.request_time);
     if (!replica.long_watch || replica.long_watch->reports_cut_off || !replica.is_reachable) continue;
@@ -317,7 +317,7 @@ TimePoint ShardLocator::search_shard(TimePoint now) {
 }
 
 // The primary may be too busy for further connections. In a long stall only it may know the reason.
-TimePoint ShardLocator::ask_primary(bool is_slow, TimePoint now) {
+TimePoint ShardLocator::send_primary_request(bool is_slow, TimePoint now) {
   const bool is_refused =
       check_primary_load() && std::ranges::any_of(stalled_listeners_, &Listener::is_refused);
   const TimePoint min_time =
@@ -325,7 +325,7 @@ TimePoint ShardLocator::ask_primary(bool is_slow, TimePoint now) {
   if (now < min_time) return min_time;
   if (is_slow) return now + get_budget().scale_request_interval(kWatchDuration);
   const Replica* const primary = find_replica(location_->primary);
-  const bool awaits_service = is_refused && primary != nullptr && primary->states_service;
+  const bool awaits_service = is_refused && primary != nullptr && primary->reports_serving_state;
   ask_replica(location_->primary,
               awaits_service ? compute_watch_duration(location_->primary) : Duration::zero());
   return TimePoint::max();
@@ -514,7 +514,7 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
         /*requires_silence=*/true);
   }
   record_contact(loop_.get_time());
-  if (entry != replicas_.end()) entry->second.states_service = map->is_serving.has_value();
+  if (entry != replicas_.end()) entry->second.reports_serving_state = map->is_serving.has_value();
   const auto shard = std::ranges::find(map->shards, shard_index_, &ShardLocation::shard_index);
   if (shard != map->shards.end()) apply_location(*shard);
   report_failure(Status::kUnavailable, "it has no record of that shard");

@@ -120,7 +120,7 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
     /// False from a request that the replica has not answered or acked until the next response.
     bool is_reachable = true;
     /// Its latest answer had ShardMap::is_serving.
-    bool states_service = false;
+    bool reports_serving_state = false;
     /// The consecutive watches of this stall that have ended early.
     int early_end_count = 0;
     std::optional<LongWatch> long_watch;
@@ -140,7 +140,7 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   TimePoint watch_shard(TimePoint now);
   /// These two are parts of watch_shard.
   TimePoint search_shard(TimePoint now);
-  TimePoint ask_primary(bool is_slow, TimePoint now);
+  TimePoint send_primary_request(bool is_slow, TimePoint now);
   /// Updates and returns `is_primary_busy_`. Requires a location.
   bool check_primary_load();
   void update_watch_share();

@@ -119,7 +119,8 @@ CONSENSUS_MUTATIONS = [
                         "membership_.is_changing() || process_.leave_state == LeaveState::kPermitted"),
     # Snapshots.
     expect_violation("snapshot-only-from-backup", "liveness",
-                     "start_job(task, process_.self, commit_index, {.is_fallback = is_fallback});", "return;"),
+                     "start_job(task, process_.self, commit_index, {.is_fallback = is_fallback});",
+                     "return;"),
     expect_violation("joiner-clears-its-log", LOSS, "process_.primary_id = request.header.sender.id;",
                      "if (!process_.primary_address && !is_member() && process_.storage &&"
                      " process_.log.get_commit_index() == 0) { process_.storage->start_checkpoint();"

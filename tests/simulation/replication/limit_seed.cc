@@ -34,7 +34,7 @@ enum class Impairment : std::uint8_t {
   kSlowBackups,
   kSlowLink,
   kJitter,
-  kHungLogThread,
+  kHungLogThread,  ///< This and the following ones restart a replica.
   kRebuild,
   kRestartLoop,
   kBrokenSnapshots,
@@ -79,9 +79,12 @@ class LimitScenario {
     if (killed_machine != nullptr) killed_machine->get_node().start();
     // The source and the recipient of a copy can catch up only with spare capacity.
     if (load_ >= 1) workload.stop_submitting();
-    // A restarted replica may have to apply everything again.
-    const bool is_healthy =
-        run_until([&] { return machines_.is_healthy(); }, kHealthTimeout + (end_time - start_time));
+    // A replica that has just restarted may have to apply every command again, beside the new ones.
+    const bool has_restart = killed_machine != nullptr || impairment_ >= Impairment::kHungLogThread;
+    const auto replay_time = std::chrono::duration_cast<Duration>(
+        operation_time_ * static_cast<double>(has_restart ? cluster_.get_commands()[0].size() : 0) /
+        (load_ >= 1 ? 1 : 1 - load_ * (1 - kQueryShare)));
+    const bool is_healthy = run_until([&] { return machines_.is_healthy(); }, kHealthTimeout + replay_time);
     workload.stop_submitting();
     if (!is_healthy) report("recovery: not healthy" + cluster_.describe_replicas());
     if (!run_until([&] { return workload.is_settled(); }, 10s)) report("recovery: a call is not resolved");
@@ -199,9 +202,7 @@ class LimitScenario {
         cluster_.get_resource_model(other_backup).operation_time *= draw_choice({2, 4});
         break;
       case Impairment::kSlowLink:
-        // The link still carries any one command in a tenth of kMaxGap.
-        backup.get_node().set_ingress_rate(
-            std::max(8 * get_log_rate() * draw_choice({0.05, 0.15}), large_share_ > 0 ? 1e7 : 1e6));
+        backup.get_node().set_ingress_rate(std::max(8 * get_log_rate() * draw_choice({0.05, 0.15}), 1e6));
         break;
       case Impairment::kJitter:
         set_link(backup, {.latency = link_.latency, .faults = {.reorder = 0.5, .reorder_delay = 1ms}});
@@ -348,24 +349,28 @@ class LimitScenario {
   /// Below the capacity of the faster two replicas no call fails. Above it, most of that capacity is goodput,
   /// and calls are refused rather than left unknown.
   void check_outcomes(const std::vector<CallRecord>& calls, TimePoint begin, TimePoint end) {
-    double call_count = 0;
+    // The first two count by the time of the event, and the others only calls whose timeout is in the
+    // interval.
+    double offered_count = 0;
     double ok_count = 0;
+    double call_count = 0;
     double failure_count = 0;
     double unknown_count = 0;
     for (const CallRecord& call : calls) {
-      call_count += call.submit_time >= begin && call.submit_time < end;
-      if (call.completions.empty() || call.completions.front().time < begin ||
-          call.completions.front().time >= end)
-        continue;
-      ok_count += call.completions.front().status == Status::kOk;
-      failure_count += call.completions.front().status != Status::kOk;
-      unknown_count += call.completions.front().execution == Execution::kUnknown;
+      if (call.completions.empty()) continue;
+      const ObservedOutcome& outcome = call.completions.front();
+      offered_count += call.submit_time >= begin && call.submit_time < end;
+      ok_count += outcome.status == Status::kOk && outcome.time >= begin && outcome.time < end;
+      if (call.submit_time < begin || call.deadline > end) continue;
+      ++call_count;
+      failure_count += outcome.status != Status::kOk;
+      unknown_count += outcome.execution == Execution::kUnknown;
     }
     const bool is_slowed = impairment_ == Impairment::kSlowReplica || impairment_ == Impairment::kSlowBackups;
     const double load = load_ * (is_slowed ? 5 : 1);
     const double min_ok_share = std::min(1.0, 1 / load) * 0.6;
-    if (load <= 0.5 ? failure_count > 0.01 * call_count : ok_count < min_ok_share * call_count)
-      report(fmt::format("goodput: {} of {} calls at a load of {}", ok_count, call_count, load_));
+    if (load <= 0.5 ? failure_count > 0.01 * call_count : ok_count < min_ok_share * offered_count)
+      report(fmt::format("goodput: {} of {} calls at a load of {}", ok_count, offered_count, load_));
     if (unknown_count > 0.1 * call_count)
       report(fmt::format("unknown: {} of {} calls at a load of {}", unknown_count, call_count, load_));
   }

@@ -35,8 +35,8 @@ extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo
     host = "127.0.0.9";
   }
   if (name == "dual.invalid") {
-    if (hints->ai_family == AF_INET) return ipv4_error_code;
-    host = dual_host_ip;
+    if (hints->ai_family == AF_INET && ipv4_error_code != 0) return ipv4_error_code;
+    host = hints->ai_family == AF_INET ? "127.0.0.1" : dual_host_ip.load();
   }
   if (host == nullptr && !name.empty()) return EAI_AGAIN;
   return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints,
@@ -77,6 +77,15 @@ TEST(ServerNameLookupTest, FailedQueryForOneIpVersionKeepsItsAddresses) {
   dual_host_ip = "::1";
   expect_refresh(name, "127.0.0.1:7400,[::1]:7400");
   ipv4_error_code = EAI_NODATA;
+  expect_refresh(name, "[::1]:7400");
+}
+
+// As when the hosts file overrides DNS, which a query for the other IP version still reaches.
+TEST(ServerNameLookupTest, WorkingQueryForOneIpVersionKeepsNoAddress) {
+  dual_host_ip = "127.0.0.1";
+  const ServerName name = ServerName::resolve("dual.invalid:7400");
+  ipv4_error_code = 0;
+  dual_host_ip = "::1";
   expect_refresh(name, "[::1]:7400");
 }
 
