@@ -8,4 +8,6 @@
 
 **Fix.** A directory with the same origin as the best copy's is no second member. It costs nothing but the operator's choice.
 
+**That rule no longer exists.** Commit a05a5977 [deleted it](recover-takes-a-joiner-for-a-member.md), together with this fix: the number of copies now decides no entry. The test remains.
+
 **Test.** `CopiesOfOneDirectoryDecideNoEntry`.

@@ -20,9 +20,9 @@ bool Departures::is_slow() const {
 
 bool Departures::has_slow_predecessor() const {
   const Duration interval = kSlowHandoverTimeouts * process_.options.election_timeout;
-  const bool has_returned = process_.own_slow_epoch && *process_.own_slow_epoch < process_.get_epoch() &&
-                            process_.now - process_.own_slow_time < interval;
-  return has_returned ||
+  const bool has_regained_role = process_.own_slow_epoch && *process_.own_slow_epoch < process_.get_epoch() &&
+                                 process_.now - process_.own_slow_time < interval;
+  return has_regained_role ||
          (process_.slow_epoch == process_.get_epoch() - 1 && process_.now - start_time_ < interval);
 }
 

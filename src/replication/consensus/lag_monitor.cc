@@ -43,8 +43,8 @@ void LagMonitor::update(const Progress& progress, Duration now) {
 
   const Duration max_lag = kMaxLagTimeouts * election_timeout_;
   is_storage_lagging_ = storage_timer_.get_lag() > (is_storage_lagging_ ? max_lag / 2 : max_lag);
-  const bool has_returned = return_time_ && now - *return_time_ < max_lag;
-  const Duration max_apply_lag = has_returned ? kShortLagTimeouts * election_timeout_ : max_lag;
+  const bool is_recently_resumed = return_time_ && now - *return_time_ < max_lag;
+  const Duration max_apply_lag = is_recently_resumed ? kShortLagTimeouts * election_timeout_ : max_lag;
   is_apply_lagging_ = is_apply_lagging_ ? !has_applied_backlog() : apply_lag_ - snapshot_lag_ > max_apply_lag;
 }
 
