@@ -143,7 +143,9 @@ TEST_F(RestoredBackupTest, OnlyDirectoryOfACleanlyStoppedPrimaryLosesNothingWith
   wait_for_status(
       [](const nlohmann::json& shard) { return shard.dump().find("store_error") != std::string::npos; });
   // The entry that ends the load's connection may have been uncommitted at the stop. No update may be.
-  const nlohmann::json statement = run_with_key("shard recover", "--shard 0 --json").parse_json();
+  const CommandResult proposal = run_with_key("shard recover", "--shard 0 --json");
+  EXPECT_EQ(proposal.exit_code, 1);
+  const nlohmann::json statement = proposal.parse_json();
   const std::string last_entry =
       statement.at(statement.contains("discard_value") ? "discard_value" : "accept_loss_after");
   const CommandResult result = run_with_key("shard recover", "--shard 0 --accept-loss-after " + last_entry);

@@ -92,11 +92,16 @@ TEST_F(HandlerOverload, FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers
   EXPECT_GT(measure_goodput_of_few_clients(300'000), 850);
 }
 
-// With these seeds, single transfers are late, which must not get their connections refused for long.
-TEST_F(HandlerOverload, FewClientsWithLargeResponsesKeepTheGoodputWithEverySeed) {
-  for (const std::uint64_t seed : {10U, 40U, 50U, 53U})
-    EXPECT_GT(measure_goodput_of_few_clients(300'000, seed), 850) << "seed " << seed;
+using HandlerOverloadSeeds = ::testing::TestWithParam<std::uint64_t>;
+
+// With some seeds, single transfers are late, which must not get their connections refused for long.
+TEST_P(HandlerOverloadSeeds, FewClientsWithLargeResponsesKeepTheGoodputWithEverySeed) {
+  EXPECT_GT(measure_goodput_of_few_clients(300'000, GetParam()), 850);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HandlerOverloadSeeds,
+                         kHasSanitizer ? ::testing::Range<std::uint64_t>(10, 61, 10)
+                                       : ::testing::Range<std::uint64_t>(1, 61));
 
 using RequestBackoff = TransferRecovery;
 

@@ -45,7 +45,8 @@ class LateAnswerFixture : public SimulationTest {
   void run_overload() {
     run_late_calls(6);
     ASSERT_EQ(run_late_call(200ms), Status::kTimeout);
-    simulation.run_for(handler_time - 201ms);
+    // The handler of another client's call must end before the next one starts.
+    if (!other_sessions_.empty()) simulation.run_for(handler_time - 201ms);
     run_late_calls(2);
   }
 

@@ -5,43 +5,44 @@
 namespace crpc::test {
 namespace {
 
-/// A server with many clients has answered six consecutive calls 600 ms late, and is now idle.
-class LateAnswerTest : public LateAnswerFixture {
+/// The server has answered six consecutive calls 600 ms late, and is now idle. The parameter adds other
+/// clients.
+class LateAnswerTest : public LateAnswerFixture, public ::testing::WithParamInterface<bool> {
  public:
   void SetUp() override {
     LateAnswerFixture::SetUp();
-    add_other_clients();
+    if (GetParam()) add_other_clients();
     run_late_calls(6);
   }
 };
 
-TEST_F(LateAnswerTest, CallSurvivesALostRequest) {
+TEST_P(LateAnswerTest, CallSurvivesALostRequest) {
   drop_client_datagrams(1);
   EXPECT_THAT(run_call(kEcho, "text", {.timeout = 200ms}), HasResponse("text"));
   EXPECT_EQ(remaining_drop_count, 0);
 }
 
-TEST_F(LateAnswerTest, CallSurvivesALostRequestAndALostProbe) {
+TEST_P(LateAnswerTest, CallSurvivesALostRequestAndALostProbe) {
   drop_client_datagrams(2);
   EXPECT_THAT(run_call(kEcho, "text", {.timeout = 200ms}), HasResponse("text"));
   EXPECT_EQ(remaining_drop_count, 0);
 }
 
-TEST_F(LateAnswerTest, CallSurvivesTwoLostHellos) {
+TEST_P(LateAnswerTest, CallSurvivesTwoLostHellos) {
   session = client->open_session(*server, {.connection_index = 1});
   drop_client_datagrams(2);
   EXPECT_THAT(run_call(kEcho, "text", {.timeout = 100ms}), HasResponse("text"));
   EXPECT_EQ(remaining_drop_count, 0);
 }
 
-TEST_F(LateAnswerTest, TimeoutWithoutALaterAnswerDoesNotDeferProbesFurther) {
+TEST_P(LateAnswerTest, TimeoutWithoutALaterAnswerDoesNotDeferProbesFurther) {
   drop_client_datagrams(1000);
   ASSERT_EQ(run_call(kEcho, "", {.timeout = 200ms}).status, Status::kTimeout);
   drop_client_datagrams(1);
   EXPECT_THAT(run_call(kEcho, "text", {.timeout = 200ms}), HasResponse("text"));
 }
 
-TEST_F(LateAnswerTest, SteadyCallsDoNotPostponeTheProbe) {
+TEST_P(LateAnswerTest, SteadyCallsDoNotPostponeTheProbe) {
   drop_client_datagrams(1000);
   const std::uint64_t earlier_count = get_client_statistics().probes_sent;
   for (int count = 0; count < 6; ++count) {
@@ -51,16 +52,19 @@ TEST_F(LateAnswerTest, SteadyCallsDoNotPostponeTheProbe) {
   EXPECT_GT(get_client_statistics().probes_sent, earlier_count);
 }
 
-TEST_F(LateAnswerTest, PromptAnswerOnAnotherConnectionEndsTheDeferral) {
+TEST_P(LateAnswerTest, PromptAnswerOnAnotherConnectionEndsTheDeferral) {
   drop_client_datagrams(1);
   const TrackedCall& call = submit_call(kEcho, "text", {.timeout = 10s});
   simulation.run_for(600ms);
-  ASSERT_THAT(call.completions, IsEmpty());
+  // A lone client defers no probe that long, so its call has already succeeded.
+  ASSERT_EQ(call.completions.size(), GetParam() ? 0U : 1U);
   session = client->open_session(*server, {.connection_index = 1});
   ASSERT_TRUE(run_call(kEcho, "").is_ok());
   simulation.run_for(40ms);
   EXPECT_THAT(call.completions, ElementsAre(HasResponse("text")));
 }
+
+INSTANTIATE_TEST_SUITE_P(OtherClients, LateAnswerTest, ::testing::Bool());
 
 class FewClientsLateAnswerTest : public LateAnswerFixture {};
 

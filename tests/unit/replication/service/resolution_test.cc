@@ -324,6 +324,23 @@ TEST_F(ResolutionTest, ConnectionsExpireAlthoughEveryNewPrimaryHasJustRestarted)
   EXPECT_EQ(get_replica(0).get_statistics().connections, 3);
 }
 
+TEST_F(ResolutionTest, ConnectionsOfCrashedWritersExpireAlthoughEveryNewPrimaryHasJustRestarted) {
+  expire_two_seconds_after_takeover(options.replica);
+  start_shard();
+  for (const std::size_t primary_index : {1, 2, 0, 1, 2, 0, 1, 2, 0}) {
+    crpc::testing::Node& writer = simulation.add_client();
+    call_method(ShardedSession(writer.get_endpoint(), cluster->get_seeds(), "list").get_shard(0),
+                kAppendMethod, "x");
+    writer.crash();
+    get_node(primary_index).restart();
+    wait_until_healthy();
+    transfer_primary(primary_index);
+    simulation.run_for(550ms);
+  }
+  ASSERT_EQ(get_state(0).items.size(), 9);
+  EXPECT_LE(get_replica(0).get_statistics().connections, 4);
+}
+
 TEST_F(ResolutionTest, BackupCountsNoOutageTowardsAnExpiry) {
   expire_two_seconds_after_takeover(options.replica);
   start_shard();
