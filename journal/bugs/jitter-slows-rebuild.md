@@ -36,7 +36,10 @@ Round-trip samples from overtaken acks gained nothing. Withdrawing false losses 
 
 **Cost.** 8 bytes per connection, and 40 more in a client. In the last row, the p99 of small calls beside a transfer rises from 0.7 to up to 2.3 ms. `crpc-simulate-control` met the targets of 108 of 112 fresh scenarios before and after.
 
-**Limits.** Responses under 3 ms of jitter, and jitter with loss, stay well below the rate with a constant delay, and a response's window can need 0.5 s to grow. No false losses remain there; the cause was not traced. While a connection has held calls, its acks still cover only 64 packets.
+**Open.** Responses under 3 ms of jitter, and jitter with loss, stay well below the rate with a constant delay, and a response's window can need 0.5 s to grow. No false losses remain there; the cause was not traced. While a connection has held calls, its acks still cover only 64 packets.
+
+Under 3 ms of jitter, responses reached about 150 MB/s after 0.4 to 0.5 s with three of four seeds. With the other they stayed at 10 to 20 MB/s for 1 s, and one of the three fell back to 40 to 80 MB/s for 0.5 s.
+A constant delay of 3 ms gives 140 MB/s. The expected failure is `LargeResponsesKeepHalfOfTheirRateUnderJitterWithEverySeed`.
 
 A new flow under jitter stays near 20 MB/s for 60 ms, until its first RTT probe has measured the delay floor.
 

@@ -27,4 +27,6 @@ With real processes at three times the link's rate, successes of about 360 calls
 
 **Cost.** 2 bytes per connection.
 
-**Test.** `SharedLinkOverload.DozensOfClientsWithOverloaded4MegabyteResponsesKeepTheLinkUseful`. Seed 2 would miss its limit of 75%.
+**Test.** `SharedLinkOverload.DozensOfClientsWithOverloaded4MegabyteResponsesKeepTheLinkUseful`.
+
+**Open.** Seed 2 keeps 72%, against that test's limit of 75%. The expected failure is `DozensOfClientsWith4MegabyteResponsesKeepTheLinkUsefulWithEverySeed`.

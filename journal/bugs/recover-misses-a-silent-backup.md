@@ -12,6 +12,8 @@ Stalls raise that to 500 ms. In this seed, the dead primary's delayed heartbeats
 
 **Fix.** Unless a primary serves, the tool waits for twice the longest election timeout that a replica reports, and at least 1 s. It then reads the store and asks the replicas again. The simulated operator does the same.
 
-**Cost.** Each run takes that much longer, plus a second timeout if a replica is silent. A hidden backup whose own `election_timeout` is over twice that of the others is still missed, as is one that reaches no listed replica.
+**Cost.** Each run takes that much longer, plus a second timeout if a replica is silent.
+
+**Open.** A hidden backup whose own `election_timeout` is over 1 s and twice that of the others is still missed, as is one that reaches no listed replica. The expected failure is `RecoverFindsABackupWithALongerElectionTimeout`.
 
 **Test.** `OperatorRecoveryTest.RecoverFindsABackupBeforeItsElectionTimeout`.

@@ -15,6 +15,6 @@ The review found one more way. Among equal logs the tool took the first, and a c
 
 **Cost.** The tool asks in more cases: after a failed takeover during a move, and if the backups' directories are of version 0.2.0.
 
-**Limit.** The whole log is still kept if the store shows no later epoch. A rollback of the store that goes unnoticed can hide one, which 4 of those 50,000 seeds did, so the check skips rollbacks.
+**Open.** The whole log is still kept if the store shows no later epoch. A rollback of the store that goes unnoticed can hide one, which 4 of those 50,000 seeds did, so the check skips rollbacks. The expected failure is `RolledBackStoreLetsNoRecoveryExecuteARejectedEntry`.
 
 **Tests.** `RecoveryFromAJoinerDiscardsAnEntryThatOnlyThePrimaryAlsoHas`, `JoinerOnACopyOfAMembersDirectoryDecidesNoEntry` and `ToolPrefersAnEqualCopyThatKnowsItsCommits` in `consensus_test`.

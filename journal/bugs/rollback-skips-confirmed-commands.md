@@ -20,4 +20,7 @@ refactoring would change. An unregistered method of `submit_command` is therefor
 
 **Cost.** One comparison per command. A retired command must stay registered. A new command is refused until the last replica has it.
 
+**Open.** A replica does not apply the commands that its snapshot covers, and crpc does not check their methods. A rollback after a checkpoint thus passes all three replicas, unless `read_snapshot` rejects the state.
+The expected failure is `RollbackStopsAtACommandThatACheckpointCovers`.
+
 **Tests.** `RollbackTest.*`, `ARestartedReplicaComparesAsSoonAsItIsReady`, and the process test `application_upgrades`.

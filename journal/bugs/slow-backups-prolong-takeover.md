@@ -62,3 +62,9 @@ is applied. The first two steps of a rolling restart took 63 and 68 s. Before th
 | Keep the throttled rate during the copy | It needs a measured rate and a timer, which the windows do not have. The backlog would be that of equal replicas. |
 
 **Test.** `RebuildBesideFarSlowerBackupsEndsWithin30Seconds`.
+
+## Open: restarts at a high load
+
+The throttle gives a restarted replica an eighth of the capacity to catch up. A load above 7/8 therefore loses calls in a rolling restart: about 1,700 in `RollingRestartNearTheCapacityRefusesNoCall`, at 95% with copies of about 1 s.
+
+A lower load is not throttled, so the backlog of a copy ends only at the spare rate, and a drain waits for that. At 80% and with a copy of over 4 s, `DrainDuringARebuildEndsWithin20Seconds` takes 20.3 s.

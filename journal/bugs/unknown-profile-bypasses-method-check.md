@@ -13,6 +13,6 @@ a member that answers the log's requests. At a cold start it also waits one elec
 
 **Cost.** A cold start, or a handover to a replica that has just joined, can take one round trip longer. Other takeovers have the reports already.
 
-**Limit.** A member that stays silent for that long still counts as having every method. One such member can stop, and the other two serve.
+**Open.** A member that stays silent for that long still counts as having every method. One such member can stop, and the other two serve. The expected failure is `NewCommandStopsNoMemberThatWasSilent`.
 
 **Tests.** `ACommandStaysRefusedWhileTheMembersThatLackItMove`, `ACanaryThatWinsAColdStartRefusesItsNewCommand` and `AMovedMemberLacksTheMethodsOfItsPreviousAddressUntilItReports` in `replica_test`.

@@ -31,6 +31,34 @@ TEST(KnownIssue, TransfersOfManyRareCallersKeepTheLinkUseful) {
                           "each client's first call is admitted");
 }
 
+// See journal/bugs/overloaded-large-responses.md.
+TEST(KnownIssue, DozensOfClientsWith4MegabyteResponsesKeepTheLinkUsefulWithEverySeed) {
+  double link_fraction = 1;
+  for (std::uint64_t seed = 2; seed <= 20 && link_fraction > 0.75; ++seed)
+    link_fraction = measure_link_fraction_of_large_responses(80, seed);
+  ASSERT_GT(link_fraction, 0.6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(link_fraction, 0.75), "link_fraction");
+}
+
+// See journal/bugs/jitter-slows-rebuild.md.
+TEST(KnownIssue, LargeResponsesKeepHalfOfTheirRateUnderJitterWithEverySeed) {
+  const auto count_responses = [](const FaultOptions& faults, std::uint64_t seed) {
+    Star star(/*isolated_endpoints=*/true, seed);
+    star.client_options.hardware = kKernelCosts;
+    star.start_server({.latency = 20us, .faults = faults}, kKernelCosts);
+    CallStream& calls = star.add_client({32, 1 << 20});
+    calls.start_closed_loop(2);
+    star.workload.measure_interval(500ms, 500ms);
+    return calls.ok_count;
+  };
+  const std::uint64_t min_count = count_responses({.delay = 3ms}, 1) / 2;
+  std::uint64_t jitter_count = UINT64_MAX;
+  for (std::uint64_t seed = 1; seed <= 20 && jitter_count > min_count; ++seed)
+    jitter_count = count_responses({.jitter = 3ms}, seed);
+  ASSERT_GT(jitter_count, 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(jitter_count, min_count), "jitter_count");
+}
+
 // See journal/bugs/slow-readers.md. The slow link carries 22,000 datagrams per second, each in its own batch.
 TEST(KnownIssue, SlowReadersLeaveAServerWithSlowSendsToAFastReader) {
   const auto count_fast_responses = [](std::size_t slow_reader_count) {

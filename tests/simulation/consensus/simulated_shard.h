@@ -106,6 +106,8 @@ class SimulatedShard {
   /// Both directions, to all other nodes.
   void block_node(std::size_t node_index, int change);
   void set_network_faults(const NetworkFaults& faults) { options_.network = faults; }
+  /// For the processes that start from now on.
+  void set_election_timeout(Duration timeout) { options_.consensus.election_timeout = timeout; }
   /// The link to the node then takes `byte_time` per byte. Each lane has a queue of its own.
   void set_byte_time(std::size_t node_index, Duration byte_time) { links_[node_index] = {byte_time}; }
   /// Requests for which `filter` returns false are lost.

@@ -3,7 +3,7 @@
 #include "crpc/retry.h"
 #include "crpc/sleep.h"
 #include "crpc/when_all.h"
-#include "simulation/control/control_fixture.h"
+#include "simulation/control/transfer_loads.h"
 
 namespace crpc::testing {
 namespace {
@@ -487,20 +487,9 @@ TEST_F(LargeMessageOverload, OverloadOfResponsesLeavesFewEquallyLargeRequestsUnk
   EXPECT_LT(star.compute_unknown_ratio(), 0.05);
 }
 
-// The clients ask for three times the link's rate, and the link carries 4 responses per timeout.
 TEST(SharedLinkOverload, DozensOfClientsWithOverloaded4MegabyteResponsesKeepTheLinkUseful) {
-  const auto measure_link_fraction = [](int client_count) {
-    constexpr std::uint32_t kResponseBytes = 4 << 20;
-    constexpr double kBitsPerSecond = 1e9;
-    constexpr double kCapacity = kBitsPerSecond / 8 / kResponseBytes;
-    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
-    star.start_server({.latency = 50us},
-                      {.egress_bits_per_second = kBitsPerSecond, .egress_queue_bytes = 1'000'000});
-    star.add_open_loop_clients(client_count, 3 * kCapacity, {32, kResponseBytes, {.timeout = 150ms}});
-    return star.measure_goodput(1s, 2s) / kCapacity;
-  };
-  ASSERT_GT(measure_link_fraction(4), 0.75);
-  EXPECT_GT(measure_link_fraction(80), 0.75);
+  ASSERT_GT(measure_link_fraction_of_large_responses(4), 0.75);
+  EXPECT_GT(measure_link_fraction_of_large_responses(80), 0.75);
 }
 
 }  // namespace

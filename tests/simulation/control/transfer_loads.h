@@ -36,4 +36,16 @@ inline double measure_goodput_of_few_clients(std::uint32_t response_bytes, std::
   return star.measure_goodput(800ms, 500ms);
 }
 
+/// The clients ask for three times the link's rate, and the link carries 4 responses of 4 MiB per timeout.
+inline double measure_link_fraction_of_large_responses(int client_count, std::uint64_t seed = 1) {
+  constexpr std::uint32_t kResponseBytes = 4 << 20;
+  constexpr double kBitsPerSecond = 1e9;
+  constexpr double kCapacity = kBitsPerSecond / 8 / kResponseBytes;
+  Star star(/*isolated_endpoints=*/true, seed);
+  star.start_server({.latency = 50us},
+                    {.egress_bits_per_second = kBitsPerSecond, .egress_queue_bytes = 1'000'000});
+  star.add_open_loop_clients(client_count, 3 * kCapacity, {32, kResponseBytes, {.timeout = 150ms}});
+  return star.measure_goodput(1s, 2s) / kCapacity;
+}
+
 }  // namespace crpc::testing

@@ -8,6 +8,9 @@ namespace crpc::replication::test {
 /// `apply_times` unless it is "cheap".
 class ReplicaLagFixture : public ShardFixture {
  protected:
+  /// Commands of 1 ms at this interval use 80% of a log thread.
+  static constexpr Duration kHighLoadInterval = 1250us;
+
   ReplicaLagFixture() {
     configure_replica = [this](ListReplica& application) {
       application.machine.command_hook = [this, &application](Operation& command) {
@@ -38,6 +41,23 @@ class ReplicaLagFixture : public ShardFixture {
       results->gap += interval;
       longest_gap = std::max(longest_gap, results->gap);
     }
+  }
+  /// Returns whether `condition` became true.
+  bool run_load_until(const std::function<bool()>& condition, Duration timeout,
+                      Duration interval = kHighLoadInterval) {
+    for (Duration time{}; time < timeout && !condition(); time += 10 * interval)
+      run_load(10 * interval, interval);
+    return condition();
+  }
+  /// The copy takes over 4 s, during which its source and its recipient apply nothing.
+  void start_slow_rebuild() {
+    apply_times.fill(1ms);
+    start_shard();
+    for (int count = 1; count <= 16; ++count)
+      ASSERT_EQ(append_item("store" + std::string(1 << 20, 'x')), std::to_string(count));
+    get_node(2).set_ingress_rate(30e6);
+    get_node(2).restart();
+    run_load(1s, kHighLoadInterval);
   }
   std::int64_t get_longest_gap_ms() const { return longest_gap / 1ms; }
   std::uint64_t count_checkpoints(std::size_t index) {

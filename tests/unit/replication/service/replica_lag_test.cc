@@ -8,29 +8,9 @@ namespace {
 
 class ReplicaLagTest : public ReplicaLagFixture {
  protected:
-  /// Commands of 1 ms at this interval use 80% of a log thread.
-  static constexpr Duration kHighLoadInterval = 1250us;
-
-  /// Returns whether `condition` became true.
-  bool run_load_until(const std::function<bool()>& condition, Duration timeout,
-                      Duration interval = kHighLoadInterval) {
-    for (Duration time{}; time < timeout && !condition(); time += 10 * interval)
-      run_load(10 * interval, interval);
-    return condition();
-  }
-  /// The copy takes over 4 s, during which its source and its recipient apply nothing.
-  void start_slow_rebuild() {
-    apply_times.fill(1ms);
-    start_shard();
-    for (int count = 1; count <= 16; ++count)
-      ASSERT_EQ(append_item("store" + std::string(1 << 20, 'x')), std::to_string(count));
-    get_node(2).set_ingress_rate(30e6);
-    get_node(2).restart();
-    run_load(1s, kHighLoadInterval);
-  }
-  void expect_short_handover() {
+  void expect_short_handover(Duration drain_timeout) {
     get_replica(0).start_drain();
-    ASSERT_TRUE(run_load_until([&] { return !get_replica(0).get_status().is_serving; }, 30s));
+    ASSERT_TRUE(run_load_until([&] { return !get_replica(0).get_status().is_serving; }, drain_timeout));
     run_load(6s, kHighLoadInterval);
     ASSERT_LT(results->gap, 100ms);  // The new primary serves.
     EXPECT_LT(get_longest_gap_ms(), 300);
@@ -222,12 +202,13 @@ TEST_F(ReplicaLagTest, HandoverAfterARebuildAtHighLoadIsShort) {
   ASSERT_GT(get_replica(2).get_statistics().snapshot_bytes_read, 16 << 20);
   ASSERT_LT(get_longest_gap_ms(), 100);
   EXPECT_EQ(results->failure_count, 0);
-  expect_short_handover();
+  expect_short_handover(20s);
 }
 
 TEST_F(ReplicaLagTest, HandoverDuringARebuildAtHighLoadIsShort) {
   start_slow_rebuild();
-  expect_short_handover();
+  // DrainDuringARebuildEndsWithin20Seconds is a known issue.
+  expect_short_handover(30s);
 }
 
 TEST_F(ReplicaLagTest, RollingRestartEndsUnderAnOverload) {
