@@ -40,7 +40,7 @@ The queue was one FIFO, its length was a guess, and nothing in it could be refus
 
 ## Results
 
-Virtual time, one run of 3 s each, before and after. The last 2 s count, except for `unknown`. The timeout is 1 s. *Cheap* is a further 5,000 trivial calls/s from four connections.
+Virtual time, one run of 3 s each, before and after, without the later round-robin turns and active period. The last 2 s count, except for `unknown`. The timeout is 1 s. *Cheap* is a further 5,000 trivial calls/s from four connections.
 
 | Load | Endpoint threads | Goodput, of the capacity | Cheap calls/s | Calls `unknown` |
 |---|---|---|---|---|
@@ -72,6 +72,9 @@ The version after also has the throttle for slow backups. A stall is SIGSTOP for
 | 180,000 calls/s with stalls | p99.9 | 35 ms (34 to 37) | 33 ms (33 to 35) |
 
 Except at 15M calls/s, no call failed in either version. That row is limited by the 15 client threads, which were saturated, so it is not the shard's peak.
+
+Three more pairs of runs used a build that always keeps the queue active below 250,000 calls/s, as after a slow batch. No call failed. Its p99 was 311 us (299 to 446) against 340 us (266 to 373) at 48,000 calls/s,
+356 us (356 to 442) against 352 us (344 to 385) at 228,000, and 1.87 ms (1.85 to 3.41) against 1.87 ms (1.85 to 1.93) at 5M.
 
 ## Limits
 
