@@ -48,6 +48,7 @@ have since been replaced. The README lists [those that are open](../../README.md
 - [A move or a cold start let a command into the log that other members lacked](unknown-profile-bypasses-method-check.md)
 - [`recover` counted two copies of one directory as two members](recover-counts-one-directory-twice.md)
 - [A second recovery executed calls that the first one rejected](second-recovery-executes-rejected-calls.md)
+- [An idle client's first call after a recovery stayed `unknown` (partly open)](new-call-after-recovery-is-unknown.md)
 - [`recover` missed a backup that had not timed out yet](recover-misses-a-silent-backup.md)
 - [A former replica delayed the search of a client with many watches](former-replica-delays-search.md)
 - [Calls that wait outside the log end as `unknown` after both backups die](waiting-calls-end-unknown.md)

@@ -8,7 +8,7 @@
 **Cause.** The wrong step was the first answer. After a takeover, the absence of a completion record proves that a call never runs. After a recovery it does not: the call can be committed in a copy that was left out.
 
 **Fix.** A resolution states the first recovery generation of which the primary has every committed entry. If the call's connection is older, the client reports `unknown` instead of `not_executed`. A recovery by the serving primary is a takeover, so
-that process keeps its earlier generation, and such calls are still repeated.
+that process keeps its earlier generation.
 
 **Wrong guesses.** At first only the second recovery was seen as the place for a fix, and the bug stayed open.
 
@@ -18,8 +18,7 @@ that process keeps its earlier generation, and such calls are still repeated.
 | Store that position in the record | The record's format is fixed, the store can be lost too, and a checkpoint beyond that position cannot be cut. |
 | Refuse a copy that precedes a recovery | It is the only data that is left. |
 
-**Cost.** A resolution is 8 bytes longer. A call without a record that was in flight before a recovery ends as `outcome_unknown` and is not repeated, also if it is a query or the recovery had all three disks. So does one that is
-still unresolved when the primary of a lossless recovery is replaced.
+**Cost.** A resolution is 8 bytes longer. At first such a call was not repeated either, which was [a regression](new-call-after-recovery-is-unknown.md).
 
 **Limit.** Clients and primaries of version 0.2.0 lack the field, so the tool still says when a copy precedes a recovery.
 

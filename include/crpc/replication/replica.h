@@ -85,6 +85,7 @@ class Replica {
         method,
         [](const Request&, ServerCall& call, Proposal& proposal) { proposal.set_query(call.request()); },
         std::move(options));
+    mark_query(method.id);
   }
   template <class Request, class Response, class Function>
   void register_method(const Method<Request, Response>& method, Function prepare,
@@ -149,6 +150,8 @@ class Replica {
 
   /// The Prepare of the registered `method` makes only commands.
   void mark_command(MethodId method);
+  /// The Prepare of the registered `method` makes only queries.
+  void mark_query(MethodId method);
 
   std::unique_ptr<State> state_;
 };

@@ -54,6 +54,8 @@ struct CallExtras {
   bool has_server_timing = false;
   /// Submission::retry_handler, or else Submission::attempt_owner.
   RetryHandler* retry_handler = nullptr;
+  /// See CallQueues::mark_possibly_executed.
+  const char* unknown_reason = nullptr;
 };
 
 /// Takes over the calls of a retrying session whose first attempt is not executed, so that the others need no

@@ -30,6 +30,14 @@ CallExtras* CallQueues::create_extras(const CallOptions& options, RetryHandler* 
   return new (slabs_.allocate_block(context_.pool, sizeof(CallExtras))) CallExtras(std::move(extras));
 }
 
+void CallQueues::mark_possibly_executed(Call& call, const char* reason) {
+  if (call.extras == nullptr || call.has_shared_extras) {
+    call.extras = create_extras({}, static_cast<RetryHandler*>(call.extras));
+    call.has_shared_extras = false;
+  }
+  call.extras->unknown_reason = reason;
+}
+
 DetachedCall& CallQueues::construct_detached_call(void* block, Call&& call, Message message) noexcept {
   auto& detached = *new (block) DetachedCall(std::move(call));
   detached.message = std::move(message);
@@ -227,6 +235,11 @@ void CallQueues::set_server_limits(Peer& peer, std::uint32_t max_slots, std::uin
 
 void CallQueues::report_with_extras(Call& call, Completion completion, bool is_final, TimePoint now) {
   if (call.extras == nullptr) return;
+  if (completion.execution == Execution::kNotExecuted && call.extras->unknown_reason != nullptr) {
+    completion = {.status = Status::kOutcomeUnknown,
+                  .execution = Execution::kUnknown,
+                  .payload = as_bytes(std::string_view(call.extras->unknown_reason))};
+  }
   if (call.has_retry_handler) {
     RetryHandler& handler = call.take_retry_handler();
     handler.adopt_call(call, completion, *this);

@@ -35,6 +35,9 @@ class CallQueues {
   /// The result still refers to the caller's request. If it throws, `call` keeps its callback.
   [[gnu::always_inline]] Call make_call(const NewCall& call) { return {call, acquire_references(call)}; }
   CallExtras* create_extras(const CallOptions& options, RetryHandler* handler);
+  /// An earlier transmission of `call` may have run, so it gets Status::kOutcomeUnknown, with the static
+  /// string `reason`, in place of any outcome with Execution::kNotExecuted. Throws std::bad_alloc.
+  void mark_possibly_executed(Call& call, const char* reason);
   /// As make_call, on the heap and with its own request and metadata. Throws std::bad_alloc, also if the
   /// backlog would take the memory that the calls in progress need.
   DetachedCall& make_detached_call(const NewCall& call);

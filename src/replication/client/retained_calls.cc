@@ -37,6 +37,19 @@ std::vector<UnresolvedCall> RetainedCalls::list_unresolved_calls(std::uint64_t c
   return calls;
 }
 
+DetachedCall* RetainedCalls::find_unresolved_call(std::uint64_t connection_id, std::uint64_t sequence) {
+  const auto connection = unresolved_calls_.find(connection_id);
+  if (connection == unresolved_calls_.end()) return nullptr;
+  const auto position = connection->second.find(sequence);
+  return position != connection->second.end() ? &*position : nullptr;
+}
+
+void RetainedCalls::mark_possibly_executed(std::uint64_t connection_id, std::uint64_t sequence,
+                                           const char* reason) {
+  if (DetachedCall* const call = find_unresolved_call(connection_id, sequence))
+    queues_.mark_possibly_executed(*call, reason);
+}
+
 void RetainedCalls::unlink_call(DetachedCall& call) {
   unlink_element<QueueTag>(call);
   if (std::exchange(call.pending_time, TimePoint{}) != TimePoint{}) --delayed_count_;
@@ -69,11 +82,9 @@ void RetainedCalls::queue_repeated_calls() {
 
 void RetainedCalls::resolve_call(std::uint64_t connection_id, std::uint64_t sequence,
                                  const ResolvedOutcome& outcome, TimePoint now) {
-  const auto connection = unresolved_calls_.find(connection_id);
-  if (connection == unresolved_calls_.end()) return;
-  const auto position = connection->second.find(sequence);
-  if (position == connection->second.end()) return;
-  DetachedCall& call = *position;
+  DetachedCall* const unresolved_call = find_unresolved_call(connection_id, sequence);
+  if (unresolved_call == nullptr) return;
+  DetachedCall& call = *unresolved_call;
   if (outcome.execution != Execution::kNotExecuted || outcome.error_code != kNotServingErrorCode) {
     end_call(call,
              {.status = outcome.status,

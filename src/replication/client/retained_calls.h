@@ -36,6 +36,8 @@ class RetainedCalls {
   std::vector<UnresolvedCall> list_unresolved_calls(std::uint64_t connection_id, std::size_t max_count) const;
   TimePoint get_min_deadline() const { return get_earliest_deadline(deadlines_); }
 
+  /// See CallQueues::mark_possibly_executed. Does nothing unless the call is unresolved.
+  void mark_possibly_executed(std::uint64_t connection_id, std::uint64_t sequence, const char* reason);
   void release_delayed_calls(TimePoint now);
   void queue_repeated_calls();
 
@@ -50,6 +52,7 @@ class RetainedCalls {
   void fail_calls(const CallError& error, TimePoint now);
 
  private:
+  DetachedCall* find_unresolved_call(std::uint64_t connection_id, std::uint64_t sequence);
   void abandon_call(DetachedCall& call, const CallError& error, TimePoint now);
   void report_outcome(DetachedCall& call, const Completion& completion, bool is_final, TimePoint now);
   void end_call(DetachedCall& call, const Completion& completion, TimePoint now);

@@ -169,6 +169,7 @@ void ShardResolver::handle_connection_change(ClientConnection& connection, TimeP
            .proof = ended.proof,
            .epoch = ended.epoch,
            .replicated_methods = std::move(ended.replicated_methods),
+           .query_methods = std::move(ended.query_methods),
            .request_time = request_time,
            .request_number = ended.request_number + 1,
            .end_time = now};
@@ -686,6 +687,7 @@ void ShardResolver::handle_open_result(std::uint64_t connection_id, Connection& 
     is_refused_ = false;
     set_tick_time(std::min(tick_time_, loop_.get_time() + kTickInterval));
     connection.replicated_methods = response->replicated_methods;
+    connection.query_methods = response->query_methods.value_or(std::vector<MethodId>());
     // A replica of a release without this field never asks for the watermark.
     if (response->locations) connection.core->find_exchange()->extend_watermark_delay();
     connection.core->find_exchange()->set_admission_paused(false);
@@ -749,8 +751,11 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
         outcome = make_unknown_outcome(
             "the connection has ended, and its primary had not listed the method as a replicated one");
       } else if (outcome.execution == Execution::kNotExecuted &&
-                 get_recovery_generation(ended.epoch) < response->first_intact_generation.value_or(0)) {
-        outcome = make_unknown_outcome("the shard was recovered from a copy that may lack the call");
+                 get_recovery_generation(ended.epoch) < response->first_intact_generation.value_or(0) &&
+                 !std::ranges::binary_search(ended.query_methods, calls[index].method)) {
+        // A repetition is safe: a later recovery keeps either this log or the other copy, never both.
+        retained_calls_.mark_possibly_executed(connection_id, calls[index].sequence,
+                                               "the shard was recovered from a copy that may lack the call");
       }
       retained_calls_.resolve_call(connection_id, calls[index].sequence, outcome, now);
     }

@@ -69,6 +69,7 @@ class ShardResolver final : public crpc::detail::CallResolver,
     std::uint64_t epoch = 0;
     /// See OpenResponse.
     TailField<std::vector<MethodId>> replicated_methods{};
+    std::vector<MethodId> query_methods{};
     /// The next request fetches the response of this call, which did not fit its resolution.
     std::optional<UnresolvedCall> withheld_call{};
     /// Of the next call that opens, resolves or releases it, or TimePoint::max() while one is outstanding.

@@ -677,6 +677,11 @@ void CallQueue::bind_connection(ServerCall& call) {
   if (ShardLocation location = context_.serving.get_location(); location.epoch == response.epoch)
     response.locations.emplace().push_back(std::move(location));
   if (encode_client_message(response).size() > current_call_->max_response_bytes) response.locations.reset();
+  std::vector<MethodId>& queries = response.query_methods.emplace();
+  for (const auto& [id, method] : context_.methods) {
+    if (method->is_always_query) queries.push_back(id);
+  }
+  if (encode_client_message(response).size() > current_call_->max_response_bytes) queries.clear();
   call.respond(encode_client_message(response));
 }
 

@@ -26,6 +26,8 @@ struct ReplicatedMethod {
   RespondCallback respond;
   /// Each call that succeeds was committed as a command.
   bool is_always_command = false;
+  /// No call is committed as a command.
+  bool is_always_query = false;
   /// Another member has not registered the method, and would stop at its command. The log thread sets it.
   mutable std::atomic<bool> is_unknown_to_peer{false};
   /// This process has applied a command of the method. Only the log thread uses it.

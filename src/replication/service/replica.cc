@@ -200,7 +200,10 @@ void Replica::mark_command(MethodId method) {
 void Replica::register_query(MethodId method, const ReplicatedMethodOptions& options) {
   register_method(
       method, [](ServerCall& call, Proposal& proposal) { proposal.set_query(call.request()); }, options);
+  mark_query(method);
 }
+
+void Replica::mark_query(MethodId method) { state_->methods.at(method)->is_always_query = true; }
 
 void Replica::register_method(MethodId method, PrepareCallback prepare,
                               const ReplicatedMethodOptions& options) {

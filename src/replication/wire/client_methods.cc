@@ -33,7 +33,7 @@ static auto tie_fields(FieldOrder, OpenRequest& value) {
 }
 static auto tie_fields(FieldOrder, OpenResponse& value) {
   return std::tie(value.handle, value.epoch, value.replicated_methods, value.cluster_id, value.findings,
-                  value.command_methods, value.locations);
+                  value.command_methods, value.locations, value.query_methods);
 }
 static auto tie_fields(FieldOrder, ReleaseRequest& value) {
   return std::tie(value.connection, value.claims, value.cluster_id);

@@ -152,6 +152,8 @@ struct OpenResponse {
   TailField<std::vector<MethodId>> command_methods{};
   /// That of the primary's record, unless it does not fit. Its cluster id is `cluster_id`.
   TailField<std::vector<ShardLocation>> locations{};
+  /// Those of `replicated_methods` that never make a command, unless they do not fit.
+  TailField<std::vector<MethodId>> query_methods{};
 };
 
 struct ReleaseRequest {
