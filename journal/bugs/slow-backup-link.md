@@ -10,7 +10,8 @@ A replica whose link is slower than the log cannot stay current, unless the whol
 
 ## A takeover exceeds 1 s
 
-With seed 1000194, the primary of a healthy shard is killed, and no command succeeds for 1.06 s. One backup has a link of 10 Mbit/s, and commands have up to 100 KB.
+With seed 2001313, the primary of a healthy shard is killed, and no command succeeds for 1.49 s. Commands have up to 100 KB, and every commit then needs a backup whose link is barely faster than the log.
+These are the phases of an earlier case, with a link of 10 Mbit/s and a gap of 1.06 s.
 
 | Phase | Time |
 |---|---|

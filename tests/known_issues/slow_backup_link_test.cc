@@ -24,7 +24,7 @@ TEST_F(KnownIssueSlowBackupLinkTest, ReplicaRejoinsOnALinkThatIsSlowerThanTheLog
 }
 
 TEST(KnownIssueLimitSeedTest, HealthyShardWithASlowLinkSurvivesAKillWithinOneSecond) {
-  const std::string violation = crpc::simulation::run_limit_seed(1000194).violation;
+  const std::string violation = crpc::simulation::run_limit_seed(2001313).violation;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "slow link: gap after a kill");
 }
 
