@@ -31,6 +31,7 @@ A handover did wait, but stopped once a round of catching up took over 3/4 of th
   shard. With a copy of about 1.2 s, each step then takes 12 s. Waiting for every slow backup would let one bad machine set the shard's rate.
 - A backup that resumed after a pause dated the missed commits from that moment, and a model tester saw it stay ready for 1 s. After a silence of over 1 s, a lag of 100 ms now suffices.
 - A member that had just been allowed to stop counted as healthy until it was silent. A simulated operator then killed a second replica, and lost a shard in memory. A request to stop now ends `is_healthy`.
+  The primary still published that up to 10 ms late, and with seed 1000105 of `crpc-simulate --limits` the member had restarted by then. It now publishes at once.
 
 **Cost.** While both backups are slower than the load, calls are refused that the primary alone could have served. A backlog of 1 s under a full load costs an eighth of the goodput for 9 s, so a rolling restart at a load of 95% refused 5% of the calls. A rebuilt replica is ready later: at a load of 80%, after five times the duration of its copy.
 A drain can last that long too.

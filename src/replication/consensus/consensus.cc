@@ -651,6 +651,13 @@ void Consensus::request_leave() {
 
 bool Consensus::can_leave() const { return implementation_->can_leave(); }
 
+bool Consensus::has_leaving_peer() const {
+  const auto is_leaving = [](const PeerReplicator& peer) {
+    return peer.get_report().leave_state != LeaveState::kStaying;
+  };
+  return implementation_->primary_ && std::ranges::any_of(implementation_->primary_->get_peers(), is_leaving);
+}
+
 std::optional<LogPosition> Consensus::get_final_commit() const {
   const ProcessState& process = implementation_->process_;
   if (!implementation_->primary_ || process.storage == nullptr ||

@@ -138,6 +138,8 @@ class Consensus {
   /// current. Only one member at a time gets that permission, so can_leave may never become true.
   void request_leave();
   bool can_leave() const;
+  /// Whether this is the primary, and a peer has requested to leave.
+  bool has_leaving_peer() const;
   /// For a primary with a data directory that is about to stop. Returns the position of its last commit, for
   /// make_final_record, or nothing if it cannot know the shard's. Call no non-const member afterwards.
   std::optional<LogPosition> get_final_commit() const;

@@ -21,7 +21,8 @@ class StatusPublisher {
                   const PeerMonitor& monitor, ServingState& serving, ReplicaStatistics& statistics,
                   Duration election_timeout, std::function<TimePoint()> get_time);
 
-  /// True if the role, the epoch or the readiness has changed, or the numbers are old.
+  /// True if the role, the epoch or the readiness has changed, or the numbers are old. Also after a peer has
+  /// requested to leave, so that the shard stops being healthy before that peer may exit.
   bool is_due(TimePoint now) const { return now >= next_time_ || make_summary() != summary_; }
   /// `state` is null while a snapshot job has it. `failure` is empty unless the replica has stopped. Returns
   /// whether the role, the epoch or the readiness has changed.
@@ -34,10 +35,11 @@ class StatusPublisher {
   bool is_current_member() const { return is_current_member_.load(std::memory_order_relaxed); }
 
  private:
-  using Summary = std::tuple<ConsensusRole, Epoch, bool, bool>;
+  using Summary = std::tuple<ConsensusRole, Epoch, bool, bool, bool>;
 
   Summary make_summary() const {
-    return {consensus_.get_role(), consensus_.get_epoch(), consensus_.is_ready(), consensus_.is_serving()};
+    return {consensus_.get_role(), consensus_.get_epoch(), consensus_.is_ready(), consensus_.is_serving(),
+            consensus_.has_leaving_peer()};
   }
   bool is_log_thread_stuck() const { return get_time_() > expiry_time_.load(std::memory_order_relaxed); }
   void publish_gauges(const ReplicaStatus& status, const ConsensusStatus& source);

@@ -32,7 +32,8 @@ TEST_P(LimitSeedTest, KeepsTheLimitsUnderALastingImpairment) {
 }
 
 // See journal/bugs/catch-up-overruns-backup.md and journal/bugs/slow-backups-prolong-takeover.md.
-INSTANTIATE_TEST_SUITE_P(Regressions, LimitSeedTest, ::testing::Values(1000217, 1000223, 1001591, 1003860));
+INSTANTIATE_TEST_SUITE_P(Regressions, LimitSeedTest,
+                         ::testing::Values(1000105, 1000217, 1000223, 1001591, 1003860));
 
 TEST(ReplicationSeedReplayTest, SameSeedGivesTheSameDatagrams) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed)
