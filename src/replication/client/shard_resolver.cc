@@ -745,6 +745,7 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
       const bool is_replicated = !ended.replicated_methods ||
                                  std::ranges::binary_search(*ended.replicated_methods, calls[index].method);
       ResolvedOutcome outcome = response->outcomes[index];
+      const std::uint64_t sequence = calls[index].sequence;
       if (outcome.status == Status::kOk) witness_.record_success(connection_id, calls[index]);
       // The absence of a completion record proves nothing about a call that ran outside this log.
       if (outcome.execution == Execution::kNotExecuted && !is_replicated) {
@@ -754,10 +755,10 @@ void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& conne
                  get_recovery_generation(ended.epoch) < response->first_intact_generation.value_or(0) &&
                  !std::ranges::binary_search(ended.query_methods, calls[index].method)) {
         // A repetition is safe: a later recovery keeps either this log or the other copy, never both.
-        retained_calls_.mark_possibly_executed(connection_id, calls[index].sequence,
+        retained_calls_.mark_possibly_executed(connection_id, sequence,
                                                "the shard was recovered from a copy that may lack the call");
       }
-      retained_calls_.resolve_call(connection_id, calls[index].sequence, outcome, now);
+      retained_calls_.resolve_call(connection_id, sequence, outcome, now);
     }
   };
   CallCallback callback = make_callback(connection_id, connection, std::move(apply_outcomes));
