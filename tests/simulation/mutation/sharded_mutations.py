@@ -25,7 +25,7 @@ SHARDED_MUTATIONS = [
     expect_session_test_failure("old-call-is-a-stall", "OldBacklogThatProgressesCausesNoWatch",
                                 "submit_time == previous_time", "true"),
     expect_session_test_failure("any-replica-gives-reason",
-                                "OverloadAfterATakeoverIsNotReportedWithTheOldPrimarysReason/400Milliseconds",
+                                "CallBehindALongCommandIsNotReportedWithTheOldPrimarysReason",
                                 "!requires_silence || listener.is_primary_silent()", "true"),
     expect_session_test_failure("resolution-request-too-large", "ResolutionsFitTheClientsMaxMessageBytes",
                                 "compute_max_resolved_calls(max_bytes)", "kMaxCallsPerResolution"),

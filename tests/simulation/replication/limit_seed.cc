@@ -79,10 +79,12 @@ class LimitScenario {
     if (killed_machine != nullptr) killed_machine->get_node().start();
     // The source and the recipient of a copy can catch up only with spare capacity.
     if (load_ >= 1) workload.stop_submitting();
-    // A replica that has just restarted may have to apply every command again, beside the new ones.
-    const bool has_restart = killed_machine != nullptr || impairment_ >= Impairment::kHungLogThread;
+    // A replica that has just restarted or regained its link may have to apply every command, beside the new
+    // ones.
+    const bool has_backlog = killed_machine != nullptr || impairment_ == Impairment::kSlowLink ||
+                             impairment_ >= Impairment::kHungLogThread;
     const auto replay_time = std::chrono::duration_cast<Duration>(
-        operation_time_ * static_cast<double>(has_restart ? cluster_.get_commands()[0].size() : 0) /
+        operation_time_ * static_cast<double>(has_backlog ? cluster_.get_commands()[0].size() : 0) /
         (load_ >= 1 ? 1 : 1 - load_ * (1 - kQueryShare)));
     const bool is_healthy = run_until([&] { return machines_.is_healthy(); }, kHealthTimeout + replay_time);
     workload.stop_submitting();

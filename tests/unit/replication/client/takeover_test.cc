@@ -161,6 +161,27 @@ TEST_P(SlowDiskOverloadTest, OverloadAfterATakeoverIsNotReportedWithTheOldPrimar
   EXPECT_GT(status_counts["server_overloaded"], 100);
 }
 
+// The deposed primary answers the client's watches, with its lack of a majority as the reason.
+TEST_F(ShardedTest, CallBehindALongCommandIsNotReportedWithTheOldPrimarysReason) {
+  start_cluster({.replica = {.server = {.thread_count = 2}}});
+  const Session session = open_session({.session = {.slot_count = 1}}).get_shard(0);
+  expect_success(submit_command(session));
+  const std::vector<Node*> replicas = list_replicas();
+  for (const Node* backup : {replicas[1], replicas[2]}) simulation_.partition_nodes(*replicas[0], *backup);
+  simulation_.run_for(1s);
+  expect_success(submit_command(session));
+  testing::Machine& primary = *get_machines().find_primary();
+  cluster_->get_resource_model(primary) = {&primary.get_node(), 1, 4s};
+  submit_command(session, {.timeout = 10s});
+  simulation_.run_for(100ms);
+  cluster_->get_resource_model(primary) = {};
+  const TrackedCall& held_call = submit_command(session, {.timeout = 10s});
+  const CallResult& result = wait_for_result(submit_command(session, {.timeout = 3s}).result);
+  EXPECT_NE(result.status, Status::kUnavailable) << result.get_error_message();
+  EXPECT_EQ(result.execution, Execution::kNotExecuted);
+  expect_success(held_call);
+}
+
 // Refused attempts to open a connection must not teach its congestion control that the path is slow.
 TEST_F(ShardedTest, BacklogLeavesPromptlyAfterTheShardHasRefusedForLong) {
   simulation_.set_default_link({.latency = 1ms, .faults = {.loss = 0.03}});
