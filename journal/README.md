@@ -19,4 +19,4 @@ a *life* is an incarnation, and the *hint* is the batch delay.
 | Replicated shards | [Outcomes across a takeover](completion-records.md), [the data path](replicated-data-path.md), [fair admission](fair-admission.md), [where a call's time goes](where-a-calls-time-goes.md), [whole requests as commands](large-commands.md), [takeovers and rebuilds at peak](takeover-at-peak.md), [the failure of a zone](zone-failure.md), [the same with 400 simulated shards](zone-in-virtual-time.md), [takeovers with many connections](many-connections.md), [a takeover without key exchanges](resumption.md), [the phases of such a takeover](takeover-phases.md), [a client's own requests](client-control-traffic.md), [an hour at load](soak.md), [failures of real machines](failures-of-machines.md) |
 | Ledger and examples | [Replication](replication.md), [the load generator](load-generator.md), [the ledger on replicated shards](ledger-on-replicated-shards.md), [the payments example](payments-example.md), [payments on replicated shards](payments-on-replicated-shards.md) |
 | Measurement | [Attributing latency](diagnosis.md), [slow calls and tracing](tracing.md), [baseline](baseline.md), [benchmark method](benchmark-method.md), [Redis, etcd and the loss of a zone](replicated-peers.md), [scoring control](control-scoring.md), [figures of protocol 1](protocol-1-figures.md), [earlier figures of protocol 2](earlier-figures.md), [the published figures](final-figures.md), [the cost of the bug fixes](cost-of-fixes.md), [the cost of the fixes of restores and recoveries](cost-of-safety-fixes.md), [the cost of the changes to probes, slots and elections](cost-of-control-changes.md), [figures of protocol 3](figures-of-protocol-3.md), [figures after the changes to control](figures-of-control.md), [figures after the speed work](figures-of-speed.md), [the targets at the frozen commit](figures-of-the-frozen-commit.md), [the size of the core](size-of-the-core.md) |
-| Verification | [Simulation](simulation.md), [its speed](simulator-speed.md), [simulating the agreement protocol](agreement-simulation.md), [fault checks on real processes](fault-checks.md), [promise audits](promise-audit.md), [an outside check of replicated shards](replication-check.md), [of restores, failing servers and overloaded links](outside-check-of-failures.md), [after the speed work](outside-check-after-speed-work.md), [the independent check of the last commit](independent-check.md), [fresh seeds and a fresh clone](fresh-seeds.md), [one harness for all promises](chaos-harness.md), [review of protocol 2](protocol-2-review.md), [review of protocol 3](protocol-3-review.md), [review of the API](api-review.md), [review of the thread pool, routing and streams](pool-review.md), [review of control](control-review.md), [checks that had become weaker](restored-checks.md), [a trial as a new user](new-user-trial.md), [the docs as a manual](manual.md) |
+| Verification | [Simulation](simulation.md), [its speed](simulator-speed.md), [simulating the agreement protocol](agreement-simulation.md) and [a shard at its limits](simulating-limits.md), [fault checks on real processes](fault-checks.md), [promise audits](promise-audit.md), [an outside check of replicated shards](replication-check.md), [of restores, failing servers and overloaded links](outside-check-of-failures.md), [after the speed work](outside-check-after-speed-work.md), [the independent check of the last commit](independent-check.md), [fresh seeds and a fresh clone](fresh-seeds.md), [one harness for all promises](chaos-harness.md), [review of protocol 2](protocol-2-review.md), [review of protocol 3](protocol-3-review.md), [review of the API](api-review.md), [review of the thread pool, routing and streams](pool-review.md), [review of control](control-review.md), [checks that had become weaker](restored-checks.md), [a trial as a new user](new-user-trial.md), [the docs as a manual](manual.md) |
